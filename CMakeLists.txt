@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(nearwire VERSION 0.4.0 LANGUAGES C CXX ASM)
+project(nearwire VERSION 0.5.0 LANGUAGES C CXX ASM)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -19,6 +19,7 @@ option(NEARWIRE_TESTS "Build the tests" ON)
 add_compile_options(-Wall -Wextra -Wshadow)
 include_directories(src tools)
 find_package(PkgConfig REQUIRED)
+include(cmake/bpf.cmake)
 
 # Adds each folder under `parent` that has a CMakeLists.txt.
 function(add_parts parent)

@@ -1,7 +1,9 @@
 # make                builds build/bin/nearwire
 # sudo make deps      installs the Debian packages that the build needs
 # sudo make demo      installs what the demo needs, builds and runs it
-# sudo make test      installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
+# sudo make demo-vms  the same with two VMs under QEMU, of which one migrates away and back (experimental)
+# sudo make test      installs what the tests need, builds and runs them; ONLY=REGEX picks some by name,
+#                     and ALSO="lint sanitizers" runs the next two as well
 # sudo make lint      installs the linters and runs them
 # sudo make sanitize  runs some of the tests on builds with ASan, UBSan and TSan
 # sudo make deb       installs what packaging needs and leaves build/nearwire_*.deb and build/nearwire-lab_*.deb
@@ -18,7 +20,7 @@ TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt packaging/p
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
 COMPILE := cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: all deps demo test-build test lint sanitize deb install uninstall clean
+.PHONY: all deps demo demo-vms test-deps test-build test lint sanitize deb install uninstall clean
 .NOTPARALLEL:
 
 all: $(BUILD)/build.ninja
@@ -33,20 +35,26 @@ deps:
 demo: deps all
 	$(BUILD)/bin/nearwire demo
 
-test-build:
-	scripts/install-packages $(TEST_PACKAGES)
+demo-vms: deps all
+	scripts/install-packages tests/support/packages.txt tests/kernel/packages.txt tests/vms/packages.txt
+	NEARWIRE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests/support:tests/vms /usr/bin/python3 -Bu tools/demo/vms.py
+
+test-deps:
+	scripts/install-packages $(TEST_PACKAGES) $(if $(filter lint,$(ALSO)),.ci/packages.txt)
+
+test-build: test-deps
 	$(CONFIGURE) -DNEARWIRE_TESTS=ON
 	$(COMPILE)
 
 test: test-build
-	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --no-tests=error $(if $(ONLY),-R '$(ONLY)')
+	JOBS=$(JOBS) tests/suite/run.py $(BUILD) $(if $(ONLY),--only '$(ONLY)') $(ALSO:%=--also %)
 
 lint: test-build
 	scripts/install-packages .ci/packages.txt
 	JOBS=$(JOBS) .ci/lint $(BUILD)
 
 sanitize: test-build
-	JOBS=$(JOBS) .ci/sanitize $(BUILD)
+	tests/suite/run.py $(BUILD) --only 'sanitize[dr]' --also sanitizers
 
 deb: deps all
 	scripts/install-packages packaging/packages.txt

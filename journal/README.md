@@ -6,6 +6,25 @@ the day of the decision. Current ones are in [docs/performance.md](../docs/perfo
 **The baseline** is commit `bfc806d5862ff4bab98e872423d7320cdf841bfd`, tagged `baseline`: the first that carried real
 programs through live migrations. Later versions are timed against it.
 
+## Since release 0.4.0
+
+These entries replace what the older ones below say on the same subjects.
+
+| Area | Entries |
+|---|---|
+| No wrong byte | [The backstop](backstop.md), [socket maps](socket-maps.md), [added and dropped bytes](added-and-dropped-bytes.md), [surviving a restore](surviving-a-restore.md), [showing a reader's progress](showing-progress.md), [containerd and CRI-O](containerd-and-cri-o.md), [what the fixes cost](cost-of-the-lost-byte-fixes.md) and [where](looking-for-the-cost-at-peak.md) |
+| The agent | [A broker and a local part](broker-and-local.md), [one store](one-store.md), [one pool for stalling calls](one-pool-for-stalling-calls.md), [a restart that keeps rings](restart-signal.md), [room to grow](room-to-grow.md), [true reasons](true-reasons.md), [the agent and the tail](the-agent-and-the-tail.md) |
+| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md) |
+| Changing hands | [Counting references](counting-references.md), [rings beside an idle child](beside-an-idle-child.md), [their resets](resets-beside-an-idle-child.md), [the pages of a fork](pages-of-a-fork.md) |
+| Migration | [Moving by CRIU](moving-by-criu.md), [rousing a sleeper unnoticed](rousing-unnoticed.md), [VMs with kernels of their own](real-vms.md), [chaos by CRIU](chaos-by-criu.md), [libvirt's domains](libvirt.md) |
+| The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md) |
+| Speed | [Measuring what users run](measuring-what-users-run.md), [a short wait for the reader](waiting-for-the-reader.md), [homes for threaded processes](homes-for-threaded-processes.md), [threads that poll beside a pipe](pollers-beside-a-pipe.md), [the cost of a blocking thread](cost-of-a-blocking-thread.md), [Go on one thread](go-on-one-thread.md), [Go that fans out](go-that-fans-out.md), [the figures after these](figures-after-homes-and-solos.md), [one look for all Go programs](one-look-for-the-host.md), [threads born at home](threads-born-at-home.md), [the figures after those](figures-after-vigils.md), [streams on one core](streams-on-one-core.md), [what short connections still cost](what-short-connections-still-cost.md), [the figures before 0.5.0](figures-before-0.5.0.md), [trials of placement](placement-trials.md), [each goal's profile and bound](goals-and-bounds.md) |
+| The fleet's view | [Who talks to whom](sampling-traffic.md), [the forecast](forecast.md), [which moves pay](advice.md) |
+| Checking | [CI's time](ci-time.md), [tests that failed by chance](tests-that-failed-by-chance.md), [one rig](one-rig.md), [the tests that changed](changed-tests-0.5.0.md), and attempts to break [the maps and the backstop](breaking-maps-and-backstop.md), [the other fixes](breaking-the-fixes-for-readers-and-restores.md) and [the new agent](breaking-the-new-agent.md) |
+| Chance in tests | [The guest's](late-pairing-in-tests.md), [the agent's](agent-tests-that-failed-by-chance.md), [the emulated](emulated-tests-that-failed-by-chance.md), [the heavy](heavy-tests-margins.md), [the short chaos run](chance-in-the-short-chaos-run.md) |
+| The release | [The figures of 0.5.0](figures-of-0.5.0.md), [its promises](promises-of-0.5.0.md) |
+| Earlier results | [The figures of 0.3.0 and 0.4.0](figures-of-earlier-releases.md), [the soaks of 0.4.0](soaks-of-0.4.0.md) |
+
 ## Release 0.4.0
 
 This release only fixes faults. [bugs/](bugs) has one entry for each, named after its script. These entries have the changes of design,

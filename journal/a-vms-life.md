@@ -30,3 +30,19 @@ that places it here, and tells the registry when it has none. That report carrie
 
 The cost is one more field in state.json, `run`. A row whose namespace is still there does leave
 [a tombstone after an unseen crash](bugs/crash_while_agent_is_stopped_resets_nothing.md).
+
+## The table in the code
+
+The rule above was kept by `departed`, `swept`, `is_sealing`, `has_stored_departure` and `announced`, and by three collections for the
+registered, the released and the dead. Now `broker/life.cpp` has one table, and the registry has one collection with an index by name.
+
+Writing the flags out showed that two questions had been folded together: where the VM is, and whether it may have channels that this
+worker does not hold. Three answers to the second, for a VM that is here, leaving or departed, make nine states. `life_test.cpp` walks every
+sequence of events with a record of what the effects have done, and checks that no departure is confirmed with a session, a seal or a
+search outstanding, and that none goes unanswered.
+
+- **Missing is no state here.** The registry does the same for a missing VM as for a departed one, and only the fleet knows when it ends.
+  The fleet still has a `departed` of its own for each VM, which it is told of.
+- **`announced` was no state either.** It meant that this worker had given out the admission number, which a comparison says.
+- **Admission is outside the table.** It takes a description and can fail, which a pure step cannot.
+- A VM that this worker had restored, sent off and taken back was searched again for nothing. The table has no row for that.

@@ -1,6 +1,6 @@
 # The figures of 0.3.0
 
-This is what lies behind [performance](../docs/performance.md), for commit `81929a1`. It supersedes "How the figures moved" in [measuring as hosts run](measuring-as-hosts-run.md).
+This is what lies behind [the manual of that release](figures-of-earlier-releases.md), for commit `81929a1`. It supersedes "How the figures moved" in [measuring as hosts run](measuring-as-hosts-run.md).
 
 ## The runs
 

@@ -55,5 +55,19 @@ Our first rule spared only the first thread's executable stack, and an existing 
 
 ## What remains
 
+[The backstop](backstop.md) covers these where it is attached, and there PyPy has rings too.
+
 - A program that writes a `syscall` into a generator's memory or an executable stack. Nothing sees a store, short of the first two options above.
 - [A call that is written into code through `/proc`](bugs/call_outside_the_searched_code_skips_ring_bytes.md).
+
+## .NET
+
+It maps its code twice, once to write and once to run. Only the second view is executable, and libcoreclr asks for that itself, so the rule above needed only its name. It may do so before its
+first thread, so loading it pulls the trigger.
+
+A model read the runtime's own emitters in one version of the source: all of `stublinkerx86.cpp` and `thunktemplates.S`, the emitting functions of `cgenamd64.cpp`, and most of the stubs in
+`virtualcallstubcpu.hpp`. Their only two-byte opcodes are moves and a conditional jump. For 8.0.15 and 10.0.0 it also searched the binaries. No `mov` in libcoreclr has a constant that holds
+`syscall`, `sysenter` or `int 0x80`, and the compiler's table of instructions names neither of the first two. ReadyToRun images come from that same compiler, and are trusted unsearched.
+
+A single-file program has the runtime inside it, and exports `g_dacTable` as libcoreclr does. We did not use that name. The same file holds the wrapper through which managed code calls `mmap`, which would
+then pass for the runtime's. Such programs depend on [the backstop](backstop.md).

@@ -73,7 +73,7 @@ it lacked. And one VM that hoarded memory raised the price for all the others, s
 The chaos checker then found replies of 1 MiB with only 33 to 49% of their bytes on rings. Only the first spilled write of a reply was counted, since
 the ring is closed for the rest. The count was linear in size against a square price. And a reply was often over before the agent read the first
 request to grow. Now a whole burst counts, its part past 256 KiB by the square, and writers leave its size in the channel. That took Larkspur's
-peak to 105 to 110 MiB in two rounds, so the price went up by two thirds. [Performance](../docs/performance.md) has later figures.
+peak to 105 to 110 MiB in two rounds, so the price went up by two thirds. [The manual of 0.4.0](figures-of-earlier-releases.md) has later figures.
 
 No grant can beat a burst on a new channel. 64 KiB is written in about 20 µs, and the agent needs several times that to wake. Such a burst spills.
 

@@ -2,6 +2,7 @@
 
 This replaces the hold of [holding-for-a-slow-reader.md](holding-for-a-slow-reader.md), and the steps of
 [moving-up-and-spilling.md](moving-up-and-spilling.md).
+A writer has since come to [wait a moment](waiting-for-the-reader.md) before it spills.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Getting the lab to 2,560 VMs, and across machines
 
-The figures that stand are in [docs/scale.md](../docs/scale.md). This is what got in their way.
+The figures of release 0.3.0 are in [its manual](figures-of-earlier-releases.md#scale). This is what got in their way.
 
 ## Neighbours
 
@@ -99,7 +99,7 @@ not its home. That was not profiled, and nor was the worse p99. One suspect is t
 
 The agents gave 121 verdicts of silence at 64 machines and 2 at 4. The links' gaps were not recorded in this run, and two machines were added to their network while it ran. Some requests took 13 s, so the gaps were probably real.
 
-The run was repeated at `052d120`, after homes were sized by the length of a turn ([the table](../docs/scale.md)). The gain hardly moved, to 1.21 and 1.17, so the size of the hearth was not what held it down.
+The run was repeated at `052d120`, after homes were sized by the length of a turn ([the table](figures-of-earlier-releases.md#speed-on-64-machines)). The gain hardly moved, to 1.21 and 1.17, so the size of the hearth was not what held it down.
 The p99 at 4 machines drew level with TCP's. This time the 66 verdicts of silence all fell in the fleets of 4, and no call failed. They were not traced.
 In the seconds around the destroyed machine the p99 was higher after than before, but it also reached 885 ms twenty seconds later with no fault, so the tunnels' stalls hide any effect.
 The last 64 errors came in the report after the 2 s mark. Reports are a second apart, so that neither shows nor rules out a late error.

@@ -1,5 +1,7 @@
 # Calls that reach the kernel unseen
 
+[The backstop](backstop.md) has since cured these.
+
 ## The problem
 
 Four faults are of one kind. A read gets to the kernel's socket with no guest in front of it, and passes the ring's unread bytes. It comes from

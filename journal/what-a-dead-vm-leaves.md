@@ -27,6 +27,28 @@ That made 27 more of 80,000 schedules late, and failed three tests. A queue's an
 **Cost.** Each partner VM sends a datagram every 0.1 s while it asks, which is once or twice after a plain crash. Each death takes one more listing of sockets, and a host with no fleet now lists those of
 each container that ends. A crash that leaves a carrier and closed sockets with bytes gives its error after 1.2 s, not 0.2 s.
 
+## A kernel that still delivers
+
+A reader that was cut off for over 1.1 s [still lost the bytes](bugs/exit_in_readers_long_cut_loses_tail.md). We had held that both hosts see the same as after a crash. **That was wrong:**
+a VM that has only exited answers its own host. So while a dead VM has a carrier and closed sockets, its host pings it every 0.2 s, for 3 minutes at most. Each reply to a partner's agent
+says whether a ping was answered in the last 1.4 s. Nothing is reset until a reply says otherwise or that host falls silent. A default tenant's partner hears it for each connection, since it cannot name the VM.
+The word is a spare bit of the reply, so an agent of 0.4.0 reads the rest as before.
+
+| Option | Why not |
+|---|---|
+| A ping by the host's routes alone | A host that only bridges its VMs has no route to them, nor they to it. So it also pings on each link that has an address, and a VM that counts the ping and has no route back has answered |
+| Trust any reply from the address | A next owner behind a firewall would put the error off. The VM's own counter must rise |
+| Look whether the VM's link has a bridge | It misses a link that drops everything, and the bridge may be in another namespace |
+| Let the VM ping its host | The far end of a link that is off its bridge still answers |
+| ARP, or a frame of our own | Hosts that route in BPF pass neither. They would see through a VM's firewall, which a ping does not |
+| The VM's link-local address | It is tentative for up to 2 s after the start |
+
+**Wrong guess.** The word first lapsed after 1.4 s, so [a restart of that agent](bugs/agents_restart_in_long_cut_loses_tail.md) still cost the bytes. Now it stands, and is stored.
+The next worker has no hold on the namespace and cannot look again. If the VM leaves the network after that, its reader's error waits until 3 minutes after the death.
+
+**What is left.** A VM that drops its host's pings, or that its host cannot reach at all, gets the 1.1 s as before.
+A VM that its own host reaches and no other can is waited for until its kernel gives the bytes up.
+
 ## Results
 
 These are fresh schedules on 0fde94f, with the referee of [the last entry](lookalikes.md#results). The simulation's dead VMs have nothing to deliver, so only the scripts test that.

@@ -18,7 +18,7 @@ The target says only "a median of 1.5 KB and a tail past 500 KB". Two readings f
 
 The first is what Google reports of its own RPCs, so it became the default before anything had been measured. It is the
 harder one: most bytes are in large messages, where a ring still copies twice, as TCP does. Its ratios are under half those
-of the lighter tail, and are the ones in [the performance page](../docs/performance.md).
+of the lighter tail, and are the ones in [the performance page](figures-of-earlier-releases.md).
 
 ## Other choices
 

@@ -46,7 +46,9 @@ document(nearwire product nearwire.8 ${container_pages} nearwire-agent.toml.5)
 document(nearwire-lab lab nearwire-lab.8)
 
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/nearwire)
-install(FILES nearwire.service DESTINATION lib/systemd/system)
+install(PROGRAMS retire-library DESTINATION share/nearwire)
+install(FILES nearwire.service nearwire-inside.service DESTINATION lib/systemd/system)
+install(FILES nearwire-guest.cfg DESTINATION share/nearwire)
 # The drop-in for services names the prefix, which is known only when installing.
 install(CODE "configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/nearwire.conf.in\" \"${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf\" @ONLY)")
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf DESTINATION share/nearwire)
@@ -83,7 +85,7 @@ memory while their VMs are on one host, and moves them back to the network
 when a VM migrates. A VM is a network namespace.")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "init-system-helpers (>= 1.61)")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_SUGGESTS "bash-completion, containernetworking-plugins, nearwire-lab")
-file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA debian/*)
+file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME nearwire-lab)

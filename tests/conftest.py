@@ -1,7 +1,6 @@
 """Fixtures for every whole-system test. The classes behind them are in tests/support."""
 
 import contextlib
-import resource
 import shutil
 import tempfile
 from pathlib import Path
@@ -10,28 +9,18 @@ import pytest
 
 pytest.register_assert_rewrite("harness", "migrator")
 
-from harness import Lab  # noqa: E402
+from harness import Lab, raise_descriptor_limit  # noqa: E402
 
 CTEST_SKIPPED = 77
 
-# A login may open only 1,024 descriptors until it asks for more, and tests make thousands of connections.
-resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+raise_descriptor_limit()
 
 
 @pytest.fixture
 def make_lab():
     """make_lab(hosts, vms) brings up a lab with a name of its own, which is taken down after the test."""
-    labs = []
     with contextlib.ExitStack() as stack:
-
-        def make(*size, **options):
-            labs.append(stack.enter_context(Lab(*size, **options)))
-            return labs[-1]
-
-        yield make
-    for each in labs:
-        if each.expected_failure:
-            pytest.xfail(each.expected_failure)
+        yield lambda *size, **options: stack.enter_context(Lab(*size, **options))
 
 
 @pytest.fixture

@@ -9,4 +9,4 @@
 **Fix.** Writable or shared executable memory keeps the process on TCP, unless a known generator asks for it. Other generated code is
 searched. [The entry on generated code](../generated-code.md) has the rule, and what remains.
 
-**Test.** `tests/bugs/programs/N102_generated_code_skips_ring_bytes.sh` and `tests/raw/test_generated_code.py`
+**Test.** `tests/bugs/loader/N102_generated_code_skips_ring_bytes.sh` and `tests/raw/test_generated_code.py`

@@ -9,5 +9,5 @@
 **Fix.** The assumption is gone. Such a container stays on TCP until it is given `NEARWIRE_SECCOMP_TRIAL=yes`, which is safe under the
 engines' own profiles.
 
-**Test.** `tests/bugs/programs/N116_container_filter_kills_for_trial.sh`. `test_a_filter_that_covers_a_container_needs_no_other_assurance`
+**Test.** `tests/bugs/sandboxes/N116_container_filter_kills_for_trial.sh`. `test_a_filter_that_covers_a_container_needs_no_other_assurance`
 tested the assumption. It now expects TCP without the variable, and rings with it.

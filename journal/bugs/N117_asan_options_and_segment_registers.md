@@ -11,4 +11,4 @@ thread through those registers.
 **Fix.** Where its definition is hidden, the library blanks its own name in the linker's list, and the sanitizer skips it as it does the
 vDSO. The search for sites also finds `wrfsbase` and `wrgsbase`. The loader then executes the program plainly, and the library stands aside.
 
-**Test.** `tests/bugs/programs/N117_asan_options_and_segment_registers.sh`
+**Test.** `tests/bugs/loader/N117_asan_options_and_segment_registers.sh`

@@ -10,4 +10,4 @@
 loader's 440 KiB, with no name for profilers, and the disguise would stay for those without the privilege. A trial of that could not be finished, since the machine refused the call
 even to root.
 
-**Test.** `tests/bugs/programs/N123_others_see_the_loader.sh` is expected to fail.
+**Test.** `tests/bugs/loader/N123_others_see_the_loader.sh` is expected to fail.

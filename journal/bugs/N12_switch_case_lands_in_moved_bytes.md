@@ -8,4 +8,4 @@
 
 **Fix.** The same as for [the case that went round the guest](switch_case_lands_on_syscall_and_loses_bytes.md).
 
-**Test.** `tests/bugs/programs/N12_switch_case_lands_in_moved_bytes.sh`
+**Test.** `tests/bugs/loader/N12_switch_case_lands_in_moved_bytes.sh`

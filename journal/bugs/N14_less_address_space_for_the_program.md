@@ -10,4 +10,4 @@ but a stack grows with no call.
 **Not fixed.** The library alone, at 540 KiB, is larger than that margin, and is mapped before any of its code runs. An index of 256 KiB is now mapped only when it
 is needed. Leaving the library out under any `ulimit -v` would cure it, but takes the rings from every service that has a generous limit.
 
-**Test.** `tests/bugs/programs/N14_less_address_space_for_the_program.sh` is expected to fail.
+**Test.** `tests/bugs/loader/N14_less_address_space_for_the_program.sh` is expected to fail.

@@ -11,4 +11,4 @@ first, in place of the second and the third.
 as one still can across `exec`. Doing that only for a signalfd's own signals would still let one overtake there, and would miss a signalfd that was made before
 the first thread or socket. None of these was built.
 
-**Test.** `tests/bugs/programs/N55_signalfd_sees_stand_in.sh` is expected to fail.
+**Test.** `tests/bugs/signals/N55_signalfd_sees_stand_in.sh` is expected to fail.

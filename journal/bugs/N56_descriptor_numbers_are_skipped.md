@@ -8,4 +8,4 @@
 
 **Fix.** The guest [gives way](../private-descriptors.md#giving-way) when the program comes within 32 numbers of them. A few can still be skipped.
 
-**Test.** `tests/bugs/programs/N56_descriptor_numbers_are_skipped.sh`
+**Test.** `tests/bugs/descriptors/N56_descriptor_numbers_are_skipped.sh`

@@ -10,5 +10,5 @@ A new worker takes every silent VM for one that may have gone elsewhere, and wai
 **Fix.** The stored doubts already say which hosts the last worker had found silent. The new one does not wait for those, unless they show a sign of life.
 The error comes after 1.2 to 1.4 s.
 
-**Test.** `tests/bugs/fleet/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit. The test of the taps
+**Test.** `tests/bugs/crashes/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit. The test of the taps
 now has only two hosts. It still fails on 62c20d6, with 4.9 s.

@@ -8,4 +8,4 @@
 
 **Fix.** Every such `accept` uses a private copy, and none a turn.
 
-**Test.** `tests/bugs/threads/accept_sleeps_in_turn.py`.
+**Test.** `tests/bugs/descriptors/accept_sleeps_in_turn.py`.

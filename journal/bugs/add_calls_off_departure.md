@@ -9,4 +9,4 @@ rings while the hypervisor was copying it, which loses a peer's writes.
 same mistake had two more ways in, since another name or another tenant made the same run look like a new one. Both are
 now refused while it is departing.
 
-**Test.** `tests/bugs/fleet/add_calls_off_departure.py` shows it.
+**Test.** `tests/bugs/migration/add_calls_off_departure.py` shows it.

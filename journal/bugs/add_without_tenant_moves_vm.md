@@ -8,4 +8,4 @@ A model found it by reading.
 
 **Fix.** A request can say `keeps_tenant`, and the command does unless --tenant is given. It applies to the same name in the same namespace.
 
-**Test.** `tests/bugs/operator/add_without_tenant_moves_vm.py`
+**Test.** `tests/bugs/agent/add_without_tenant_moves_vm.py`

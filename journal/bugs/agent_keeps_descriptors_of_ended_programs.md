@@ -11,4 +11,4 @@ Linux 6.9, or on a host whose VMs have all left, there may be no later count.
 
 The soak's failed runs kept no list of descriptors, so it is not proved that they had no other cause. The script fails on 0.3.0.
 
-**Test.** `tests/bugs/operator/agent_keeps_descriptors_of_ended_programs.py`
+**Test.** `tests/bugs/agent/agent_keeps_descriptors_of_ended_programs.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The note goes to [the supervisor's folder in memory](agent_killed_in_hand_back_without_note.md).
 
-**Test.** `tests/bugs/record/agent_killed_in_hand_back_on_stalled_disk.py`
+**Test.** `tests/bugs/hand_back/agent_killed_in_hand_back_on_stalled_disk.py`

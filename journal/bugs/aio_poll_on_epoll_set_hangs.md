@@ -8,4 +8,4 @@ A model, working as an independent tester of release 0.3.0, found it.
 
 **Fix.** It gives the set to the kernel too, as any unknown call does.
 
-**Test.** `tests/bugs/sockets/aio_poll_on_epoll_set_hangs.py`.
+**Test.** `tests/bugs/epoll/aio_poll_on_epoll_set_hangs.py`.

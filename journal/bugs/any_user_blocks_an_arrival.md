@@ -8,4 +8,4 @@ VM during a migration, which then never ended.
 **Fix.** Every VM is. It stays on TCP, its crash is still reported, and the agent tries the name again every 1.5 s. A
 name that root holds still means another agent, and is refused.
 
-**Test.** `tests/bugs/guards/any_user_blocks_an_arrival.py` shows it.
+**Test.** `tests/bugs/isolation/any_user_blocks_an_arrival.py` shows it.

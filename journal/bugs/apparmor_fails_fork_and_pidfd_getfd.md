@@ -14,4 +14,4 @@ of the rebuild. A relative that executes on them gets an unconnected socket, and
 **What is left.** A wrapper needs marks too. So with no agent, an `exec` on unread ring bytes [gives the next program an error](exec_without_marks_or_agent_fails.md) there, even under
 Nearwire. Marks on a memfd for each socket would cure all of it, but every use of a mark would have to find that file. That was not built.
 
-**Test.** `tests/bugs/debian/apparmor_fails_fork_and_pidfd_getfd.py`.
+**Test.** `tests/bugs/sandboxes/apparmor_fails_fork_and_pidfd_getfd.py`.

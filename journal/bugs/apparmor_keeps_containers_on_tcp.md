@@ -9,4 +9,4 @@
 **Fix.** A socket that was never shared needs no mark: see [the design](../changing-hands.md). Under that profile, one that a forked child
 has held stays on TCP, and the kernel still logs some refused locks.
 
-**Test.** `tests/bugs/debian/apparmor_keeps_containers_on_tcp.py`.
+**Test.** `tests/bugs/sandboxes/apparmor_keeps_containers_on_tcp.py`.

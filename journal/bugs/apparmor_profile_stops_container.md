@@ -8,4 +8,4 @@
 
 **Fix.** A container with any profile but an engine's default is left unchanged, since the library could be denied too. [The entry on entry points](../entry-points.md) has the rule.
 
-**Test.** `tests/bugs/debian/apparmor_profile_stops_container.py`
+**Test.** `tests/bugs/sandboxes/apparmor_profile_stops_container.py`

@@ -9,4 +9,4 @@
 **Fix.** The `Route` tries it before the exec. The trial's child inherits the pending profile, so the label differs and the program is
 executed plainly.
 
-**Test.** `tests/bugs/debian/apparmor_profile_stops_static_program.py`
+**Test.** `tests/bugs/sandboxes/apparmor_profile_stops_static_program.py`

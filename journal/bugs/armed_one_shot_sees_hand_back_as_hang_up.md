@@ -9,4 +9,4 @@ about half of those healthy connections.
 
 **Fix.** The ring opens only beside one that asks for room on a socket that has it. That one has fired, or does so at the next wait.
 
-**Test.** `tests/bugs/threads/armed_one_shot_sees_hand_back_as_hang_up.py`.
+**Test.** `tests/bugs/hand_back/armed_one_shot_sees_hand_back_as_hang_up.py`.

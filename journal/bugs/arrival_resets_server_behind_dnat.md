@@ -9,4 +9,4 @@ stranger and answered with a reset.
 **Fix.** An arrival no longer asks, since no agent can see every translation on the way. [The hang that this opened again](lost_reset_hangs_reader.md)
 was cured another way.
 
-**Test.** `tests/bugs/fleet/arrival_resets_server_behind_dnat.py` shows it.
+**Test.** `tests/bugs/migration/arrival_resets_server_behind_dnat.py` shows it.

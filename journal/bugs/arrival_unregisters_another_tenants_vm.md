@@ -8,4 +8,4 @@ A model found it, as an independent tester.
 
 **Fix.** The newcomer is refused if the name belongs to a present VM of another tenant, whose namespace is still at its path.
 
-**Test.** `tests/bugs/operator/arrival_unregisters_another_tenants_vm.py`
+**Test.** `tests/bugs/migration/arrival_unregisters_another_tenants_vm.py`

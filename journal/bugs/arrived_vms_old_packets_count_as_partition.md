@@ -11,4 +11,4 @@ are no sign that the link works, so the host saw a partition.
 answered. But in a fleet of two, a source host that crashes just after a migration would then give its errors up to 10 s late. It could listen on the host's
 uplink, which it would have to find behind any bridge, bond or tunnel. Neither was built. A migration that uses the same link cannot overtake the queue.
 
-**Test.** `tests/bugs/fleet/arrived_vms_old_packets_count_as_partition.py` shows it, and is marked as open.
+**Test.** `tests/bugs/migration/arrived_vms_old_packets_count_as_partition.py` shows it, and is marked as open. It is a race: the bug showed in nine runs of ten, both before and after the fleet got its observers. So the script has five tries.

@@ -10,4 +10,4 @@
 connections that a reading did catch, which tell where it went. A mix of very many short connections with a few busy ones is still taken for somewhat
 shorter than it is.
 
-**Test.** `tests/bugs/operator/assess_takes_busy_connections_for_short.py`
+**Test.** `tests/bugs/monitoring/assess_takes_busy_connections_for_short.py`

@@ -8,4 +8,4 @@ A model found it, as an independent tester. Release 0.3.0 has it too.
 
 **Fix.** Each end is also found by its addresses as its VM's firewall shows them.
 
-**Test.** `tests/bugs/operator/assess_takes_redirected_traffic_for_remote.py`
+**Test.** `tests/bugs/monitoring/assess_takes_redirected_traffic_for_remote.py`

@@ -10,4 +10,4 @@ seccomp filter.
 **Fix.** An exec whose environment cannot be read goes to the kernel as it is. For the path, the loader [reads the filter](../standing-aside.md), and
 has `rt_sigprocmask` test the address if that is allowed. Under a filter that forbids it, the program still dies.
 
-**Test.** `tests/bugs/programs/bad_pointer_kills_in_place_of_efault.sh`
+**Test.** `tests/bugs/sockets/bad_pointer_kills_in_place_of_efault.sh`

@@ -9,4 +9,4 @@
 **Fix.** The guest stands aside, and does not begin under such a ban. Our first fix did so for every such call, which took the test of instruction
 counts off rings: its tracer traps the counter in order to supply its own. So the guest makes the call, and tries the counter.
 
-**Test.** `tests/bugs/threads/ban_on_rdtsc_kills_program.py`
+**Test.** `tests/bugs/sandboxes/ban_on_rdtsc_kills_program.py`

@@ -10,4 +10,4 @@ announces the address's new owner.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/borrowed_address_hides_host_crash.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/borrowed_address_hides_host_crash.py` shows it, and is marked as open.

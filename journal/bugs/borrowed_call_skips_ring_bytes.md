@@ -7,11 +7,13 @@ file.
 
 **Cause.** The redirection lies before the instruction, and calls that are not the guest's business are not redirected at all.
 
-**Not fixed.** [Sums that the code shows](summed_jump_to_a_call_skips_ring_bytes.md) are found now, but no search can tell where any program jumps.
+**Earlier attempts.** [Sums that the code shows](summed_jump_to_a_call_skips_ring_bytes.md) are found now, but no search can tell where any program jumps.
 Every `syscall` of every file would have to leave its place. Some have no room for that, and debuggers, profilers and musl's cancelling need the
 others where they are. [A trial of that](../unseen-calls.md) bore it out.
 
 A `syscall` that stays anywhere in the process can be jumped to, and the guest needs some of its own. So only the kernel could stop this, and each of its ways
-[has failed](../unseen-calls.md). We know of no fix that is left untried.
+[has failed](../unseen-calls.md).
 
-**Test.** `tests/bugs/programs/borrowed_call_skips_ring_bytes.sh` is expected to fail.
+**Fix.** [The backstop](../backstop.md) turns the call back, and the guest makes it. Without that hook the fault remains.
+
+**Test.** `tests/bugs/loader/borrowed_call_skips_ring_bytes.sh`, on Debian's kernel.

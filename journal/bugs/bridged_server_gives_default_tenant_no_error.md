@@ -6,4 +6,4 @@ A model read it from the code, and another showed it. No release gave that error
 
 **Fix.** The host says that it cannot tell if the VM had a bridge. [A twin](twins_silent_host_resets_paused_outsider.md) with a bridge can thus stand in for another peer.
 
-**Test.** `tests/bugs/fleet/bridged_server_gives_default_tenant_no_error.py`
+**Test.** `tests/bugs/networks/bridged_server_gives_default_tenant_no_error.py`

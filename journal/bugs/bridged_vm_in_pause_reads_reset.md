@@ -6,4 +6,4 @@ A model found it, as an independent tester of [the change that spares a look at 
 
 **Fix.** The count stands for the carrier only in a VM that has sent by one link alone.
 
-**Test.** `tests/bugs/fleet/bridged_vm_in_pause_reads_reset.py`
+**Test.** `tests/bugs/networks/bridged_vm_in_pause_reads_reset.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A nap spends the time that it took, up to 100 ms. A first change had only raised the script's limit, and is undone.
 
-**Test.** `tests/bugs/record/childs_use_of_set_resets_without_agent.py`, on busy cores. It passed 10 runs of 10, with 20 such scripts and 16 busy loops on 4 cores.
+**Test.** `tests/bugs/epoll/childs_use_of_set_resets_without_agent.py`, on busy cores. It passed 10 runs of 10, with 20 such scripts and 16 busy loops on 4 cores.

@@ -7,4 +7,4 @@ The first fix for crossed connections did not end this.
 
 **Fix.** The first numbers must be equal. [Sequence numbers prove a pair](../proving-a-pair.md).
 
-**Test.** `tests/bugs/guards/busy_transparent_proxy_is_bypassed.py` shows it.
+**Test.** `tests/bugs/networks/busy_transparent_proxy_is_bypassed.py` shows it.

@@ -9,4 +9,4 @@ connection.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/bystanders_cut_delays_host_crash.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/bystanders_cut_delays_host_crash.py` shows it, and is marked as open.

@@ -12,4 +12,4 @@ test and none passes both.
 
 **Cost.** The first search of a file that is linked in that way takes up to 2 ms longer. Saved lists have a new format number.
 
-**Test.** `tests/bugs/programs/call_among_constants_skips_ring_bytes.sh`. [Over 4 MiB of constants](call_among_many_constants_skips_ring_bytes.md) were at first not searched.
+**Test.** `tests/bugs/loader/call_among_constants_skips_ring_bytes.sh`. [Over 4 MiB of constants](call_among_many_constants_skips_ring_bytes.md) were at first not searched.

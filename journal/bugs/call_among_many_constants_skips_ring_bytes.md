@@ -26,4 +26,4 @@ Each time is the median of 11 alternating runs, or 3 for the last row, on three 
 
 The time depends on the constants. With 100 MiB of random bytes a program took 0.02 s. With 16 MiB that held only the two bytes of `syscall`, over and over, it took 13 s.
 
-**Test.** `tests/bugs/programs/call_among_many_constants_skips_ring_bytes.sh`. [A write through `/proc/self/mem`](call_outside_the_searched_code_skips_ring_bytes.md) is still open.
+**Test.** `tests/bugs/loader/call_among_many_constants_skips_ring_bytes.sh`. [A write through `/proc/self/mem`](call_outside_the_searched_code_skips_ring_bytes.md) is still open.

@@ -9,4 +9,4 @@
 **Fix.** Among odd instructions, the search also decodes from each of the 64 bytes before. If one sets `rax` and plain instructions lead
 from there to the call, the site is doubtful, and the process stays on TCP.
 
-**Test.** `tests/bugs/programs/call_behind_a_table_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/call_behind_a_table_skips_ring_bytes.sh`

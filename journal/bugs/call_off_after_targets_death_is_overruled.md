@@ -7,4 +7,4 @@ A model found it, as an independent tester. The VM ran on at its source, but was
 **Fix.** A host that has called the VM's migration off no longer yields: what died elsewhere was a copy. The target gives up after four rounds, as before.
 Only the worker that took the call knows of it.
 
-**Test.** `tests/bugs/fleet/call_off_after_targets_death_is_overruled.py`
+**Test.** `tests/bugs/migration/call_off_after_targets_death_is_overruled.py`

@@ -7,4 +7,4 @@ reached the partner, which applied the death meanwhile.
 
 **Fix.** A host that a correction makes speak again tells the corrector at once.
 
-**Test.** `tests/bugs/fleet/call_off_then_targets_death_resets_paused_vm.py`
+**Test.** `tests/bugs/migration/call_off_then_targets_death_resets_paused_vm.py`

@@ -1,6 +1,6 @@
 # A call outside the searched code reads past ring bytes
 
-This bug is open. Its other half, [a call among many constants](call_among_many_constants_skips_ring_bytes.md), is fixed.
+Its other half is [a call among many constants](call_among_many_constants_skips_ring_bytes.md).
 
 **Found by.** A model, while fixing [the related faults](call_that_its_file_does_not_show_skips_ring_bytes.md).
 
@@ -8,8 +8,10 @@ This bug is open. Its other half, [a call among many constants](call_among_many_
 
 **Cause.** The search looks for [changed code](call_written_before_first_socket_skips_ring_bytes.md) only before the first thread or socket, and at each `mprotect`.
 
-**Not fixed.** A write through `/proc/PID/mem` or `ptrace` can come from any process at any time, and the kernel tells nobody. Only
-[a cure for all unseen calls](../unseen-calls.md) would cover it. We know of no fix that is left untried.
+**Earlier attempts.** A write through `/proc/PID/mem` or `ptrace` can come from any process at any time, and the kernel tells nobody. Only
+[a cure for all unseen calls](../unseen-calls.md) would cover it.
 
-**Test.** `tests/bugs/programs/call_outside_the_searched_code_skips_ring_bytes.sh` is expected to fail. Its program is linked with `-z separate-code`.
+**Fix.** [The backstop](../backstop.md) turns the call back, and the guest makes it. Without that hook the fault remains.
+
+**Test.** `tests/bugs/loader/call_outside_the_searched_code_skips_ring_bytes.sh`, on Debian's kernel. Its program is linked with `-z separate-code`.
 With executable constants, the `syscall` among those would keep it on TCP and hide this bug.

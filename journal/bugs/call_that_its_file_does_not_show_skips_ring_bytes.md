@@ -12,4 +12,4 @@ redirected pages writable, mapping a file that is no program as code, and `READ_
 
 **Cost.** A program that maps such a file loses its rings even if the file has no call. The case `in_file` of `tests/raw/test_generated_code.py` now expects that.
 
-**Test.** `tests/bugs/programs/call_that_its_file_does_not_show_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/call_that_its_file_does_not_show_skips_ring_bytes.sh`

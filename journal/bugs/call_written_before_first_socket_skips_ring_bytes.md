@@ -14,4 +14,4 @@ mappings have such a page. Those are compared whole. Our first try then compared
 At first any change but a breakpoint meant TCP. A model then found that this took every program with UCX off rings, since that hooks libc's `mmap` as it is loaded.
 A change that only leads to a `syscall` that the file has is not found. That is [a borrowed call](borrowed_call_skips_ring_bytes.md).
 
-**Test.** `tests/bugs/programs/call_written_before_first_socket_skips_ring_bytes.sh`. `tests/raw/test_generated_code.py` checks that a breakpoint or a hook costs no rings.
+**Test.** `tests/bugs/loader/call_written_before_first_socket_skips_ring_bytes.sh`. `tests/raw/test_generated_code.py` checks that a breakpoint or a hook costs no rings.

@@ -12,4 +12,4 @@ restored, and a system call must leave those as they were. A copy would lengthen
 
 **Cost.** None.
 
-**Test.** `tests/bugs/record/calls_mind_upper_bits_of_ints.py`
+**Test.** `tests/bugs/sockets/calls_mind_upper_bits_of_ints.py`

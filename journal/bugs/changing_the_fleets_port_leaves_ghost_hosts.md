@@ -8,4 +8,4 @@ stayed in the fleet, and a host's pings to its own hid a queue, so that healthy 
 **Fix.** An address stands for one host. A datagram from it ends its other ports, and a roster adds no second port of a
 known address, or of the host's own.
 
-**Test.** `tests/bugs/operator/changing_the_fleets_port_leaves_ghost_hosts.py` shows it.
+**Test.** `tests/bugs/agent/changing_the_fleets_port_leaves_ghost_hosts.py` shows it.

@@ -9,4 +9,4 @@ and the container's memory was gone. An unstripped build hid that: its library i
 
 **Fix.** The runtime refuses that checkpoint, and the container runs on. It cannot be moved by CRIU until it has been restarted.
 
-**Test.** `tests/bugs/containers/checkpoint_after_upgrade_loses_container.py`
+**Test.** `tests/bugs/upgrades/checkpoint_after_upgrade_loses_container.py`

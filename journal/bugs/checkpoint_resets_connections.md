@@ -15,4 +15,4 @@ The second version failed on overloaded cores. `redis-cli` sets a keepalive that
 restore took longer. The client's kernel ended the connection with `ETIMEDOUT`, as it does under plain runc. The test now raises the
 socket's `TCP_KEEPCNT`, so the same keepalives go out and only a reset can end the connection.
 
-**Test.** `tests/bugs/debian/checkpoint_resets_connections.py`
+**Test.** `tests/bugs/migration/checkpoint_resets_connections.py`

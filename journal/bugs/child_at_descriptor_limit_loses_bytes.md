@@ -11,4 +11,4 @@ and the parent freed the bytes.
 **Fix.** A fork ends the process's rings and saves their unread bytes first, and no child maps a channel. See [the
 design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/child_at_descriptor_limit_loses_bytes.py`.
+**Test.** `tests/bugs/descriptors/child_at_descriptor_limit_loses_bytes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The mapping is gone. The proof [comes over TCP](../the-last-byte.md).
 
-**Test.** `tests/bugs/hands/child_in_doubt_maps_parents_channel.py`.
+**Test.** `tests/bugs/fork_and_exec/child_in_doubt_maps_parents_channel.py`.

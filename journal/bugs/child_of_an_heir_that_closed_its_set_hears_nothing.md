@@ -10,4 +10,4 @@ ring bytes of sockets that it did not hold.
 **Fix.** It now counts as a user while any of its descendants has an epoll descriptor, or cannot be examined. [Other
 holders](epoll_set_passed_on_by_heir_hears_nothing.md) are still missed.
 
-**Test.** `tests/bugs/sockets/child_of_an_heir_that_closed_its_set_hears_nothing.py`.
+**Test.** `tests/bugs/epoll/child_of_an_heir_that_closed_its_set_hears_nothing.py`.

@@ -11,4 +11,4 @@ read the count of bytes sent while the write could still add to it.
 **Fix.** A socket with relatives that is closed under another thread's call stays on TCP in all of them, unless the guest keeps a
 marked copy for that call.
 
-**Test.** `tests/bugs/sockets/child_overtakes_write_on_closed_socket.py`.
+**Test.** `tests/bugs/fork_and_exec/child_overtakes_write_on_closed_socket.py`.

@@ -11,5 +11,5 @@ there.
 **Fix.** A fork ends the process's rings and saves their unread bytes first, and no child maps a channel. See [the
 design](../changing-hands.md). Clearing freed chunks would have left the open connections readable.
 
-**Test.** `tests/bugs/guards/child_reads_closed_connection_in_pool.py`. It used to demand a channel in the child as its set-up, and now
+**Test.** `tests/bugs/isolation/child_reads_closed_connection_in_pool.py`. It used to demand a channel in the child as its set-up, and now
 demands one in the parent.

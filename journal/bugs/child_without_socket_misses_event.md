@@ -10,4 +10,4 @@ It got no event until the parent next used the set.
 **Fix.** None, and the bug is open. At the change, such a child looks like one that will only exit. Handing back for each of those cost plain servers their rings, and with no agent
 their connections. Doing so at the child's `close` would do the same to every server whose child closes its descriptors. The child cannot read the socket that it misses.
 
-**Test.** `tests/bugs/record/child_without_socket_misses_event.py`.
+**Test.** `tests/bugs/epoll/child_without_socket_misses_event.py`.

@@ -9,4 +9,4 @@ had the unread bytes of that set's sockets handed back, one after another. The f
 
 **Fix.** A poll uses a set only if it asks whether that is readable.
 
-**Test.** `tests/bugs/record/childs_search_for_descriptors_ends_rings.py`.
+**Test.** `tests/bugs/descriptors/childs_search_for_descriptors_ends_rings.py`.

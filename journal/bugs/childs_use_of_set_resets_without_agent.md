@@ -10,4 +10,4 @@ After 5 s the parent's connection was reset.
 **Fix.** The same rule holds. One wait of 5 s now covers all of the set's sockets. A failure still resets a connection whose registration one user has changed
 behind another's back, since that one has no watch for it.
 
-**Test.** `tests/bugs/record/childs_use_of_set_resets_without_agent.py`
+**Test.** `tests/bugs/epoll/childs_use_of_set_resets_without_agent.py`

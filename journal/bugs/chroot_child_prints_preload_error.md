@@ -11,5 +11,5 @@ its greeting.
 architecture, which printed a like error. The user's own preloads stay.
 [A seccomp filter](sandboxed_chroot_child_prints_preload_error.md) needed more.
 
-**Test.** `tests/bugs/programs/chroot_child_prints_preload_error.sh`, `tests/bugs/operator/uninstall_puts_linker_error_in_streams.py` and
+**Test.** `tests/bugs/loader/chroot_child_prints_preload_error.sh`, `tests/bugs/upgrades/uninstall_puts_linker_error_in_streams.py` and
 `tests/raw/test_routes.py`

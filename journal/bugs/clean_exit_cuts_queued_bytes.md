@@ -8,4 +8,4 @@ was reset after 1 s.
 **Fix.** The VM's host resets only the sockets that programs still hold. [A socket is reset only when its own
 connection stays silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/clean_exit_cuts_queued_bytes.py` shows it.
+**Test.** `tests/bugs/crashes/clean_exit_cuts_queued_bytes.py` shows it.

@@ -10,4 +10,4 @@ A model saw it, as an independent tester.
 get `EPIPE` and never read. The refusal has `"busy": true`, on which the commands try again for as long as they did before. The metrics' server answers 503 or 431.
 Past 16 refused clients at once, the agent still closes without a word, so that they cannot use up its files.
 
-**Test.** `tests/bugs/operator/client_past_the_limit_is_told_nothing.py`
+**Test.** `tests/bugs/agent/client_past_the_limit_is_told_nothing.py`

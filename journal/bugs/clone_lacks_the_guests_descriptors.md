@@ -8,4 +8,4 @@
 
 **Fix.** Room for one descriptor is made before each child.
 
-**Test.** `tests/bugs/threads/clone_lacks_the_guests_descriptors.py`.
+**Test.** `tests/bugs/descriptors/clone_lacks_the_guests_descriptors.py`.

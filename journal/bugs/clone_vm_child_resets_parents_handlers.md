@@ -9,4 +9,4 @@
 **Fix.** A child that runs beside its parent with `CLONE_VM` and no `CLONE_SIGHAND` makes the guest stand aside first. The process stays on
 TCP.
 
-**Test.** `tests/bugs/programs/clone_vm_child_resets_parents_handlers.sh`
+**Test.** `tests/bugs/signals/clone_vm_child_resets_parents_handlers.sh`

@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. The guest could keep the program's own number until the call ends. But a program at its limit
 closes a descriptor to get one, and would then get `EMFILE` for as long as the read sleeps.
 
-**Test.** `tests/bugs/threads/close_at_the_limit_ends_a_blocked_read.py`.
+**Test.** `tests/bugs/descriptors/close_at_the_limit_ends_a_blocked_read.py`.

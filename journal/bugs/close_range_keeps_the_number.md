@@ -10,4 +10,4 @@ could have taken one in between.
 **Fix.** It closes each of the guest's files as `close` does, and only the gaps as ranges. The test still failed in 1 try of 450. The wait
 could end between the word's clearing and the close, and the writer's look at `tcp_wmem` took the number for a moment. Both are fixed.
 
-**Test.** `tests/bugs/record/close_range_keeps_the_number.py`.
+**Test.** `tests/bugs/descriptors/close_range_keeps_the_number.py`.

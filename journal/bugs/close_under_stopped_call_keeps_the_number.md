@@ -8,4 +8,4 @@
 
 **Fix.** None, and the bug is open. Freeing it would send [that thread's bytes to the next file](../closing-under-a-call.md).
 
-**Test.** `tests/bugs/threads/close_under_stopped_call_keeps_the_number.py`.
+**Test.** `tests/bugs/descriptors/close_under_stopped_call_keeps_the_number.py`.

@@ -9,4 +9,4 @@
 **Fix.** It waits for 5 s at most. A thread that is stopped for longer looks the number up again, as it would in the kernel's own
 `accept`.
 
-**Test.** `tests/bugs/threads/close_waits_for_acceptor_that_takes_no_signal.py`.
+**Test.** `tests/bugs/signals/close_waits_for_acceptor_that_takes_no_signal.py`.

@@ -20,4 +20,4 @@ for that program's descriptor.
 - It stays if a forked relative closes the socket last.
 - The agent's `ask_socket` and its search for MPTCP sockets borrow without telling the guest.
 
-**Test.** `tests/bugs/record/closed_socket_stays_in_epoll_set.py` failed in 6 of 6 runs before the fix, and passed 20 in a row with it.
+**Test.** `tests/bugs/epoll/closed_socket_stays_in_epoll_set.py` failed in 6 of 6 runs before the fix, and passed 20 in a row with it.

@@ -10,4 +10,4 @@ connections from one client to one listener, and a second `connect` on it fails.
 **Fix.** The second waits and tries again, as the first needs the flow for about a millisecond. A lock would not cover a socket that a killed
 worker has left there. A port for each socket could be some real connection's, whose packets the guard would drop.
 
-**Test.** `tests/bugs/record/closed_sockets_collide_in_hand_back.py`.
+**Test.** `tests/bugs/hand_back/closed_sockets_collide_in_hand_back.py`.

@@ -9,5 +9,5 @@
 **Fix.** Once the program has tried to close one, `getdents64` leaves them out of that folder. Hiding them always would have blinded the
 tests that count leaked descriptors there. Closing them would end the rings of every daemon that closes all numbers.
 
-**Test.** `tests/bugs/suites/closefrom_spins_on_private_descriptors.sh`. It now sets `NEARWIRE_SECCOMP_TRIAL=yes`, or its filter would keep
+**Test.** `tests/bugs/descriptors/closefrom_spins_on_private_descriptors.sh`. It now sets `NEARWIRE_SECCOMP_TRIAL=yes`, or its filter would keep
 it on TCP and it would test nothing.

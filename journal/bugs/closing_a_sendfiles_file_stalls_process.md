@@ -8,4 +8,4 @@
 
 **Fix.** It waits with no lock, and for one step only.
 
-**Test.** `tests/bugs/record/closing_a_sendfiles_file_stalls_process.py`.
+**Test.** `tests/bugs/descriptors/closing_a_sendfiles_file_stalls_process.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The step is made only when the socket is readable, and the close waits with no lock.
 
-**Test.** `tests/bugs/record/closing_a_splices_pipe_hangs_process.py`.
+**Test.** `tests/bugs/descriptors/closing_a_splices_pipe_hangs_process.py`.

@@ -9,4 +9,4 @@ there skipped 1,000 bytes.
 
 **Fix.** The allocators' chains of blocks must cover the whole mapping.
 
-**Test.** `tests/bugs/programs/code_beside_a_generators_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/code_beside_a_generators_skips_ring_bytes.sh`

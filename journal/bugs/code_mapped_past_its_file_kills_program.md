@@ -8,4 +8,4 @@
 
 **Fix.** Each page is probed first. One that cannot be read keeps the process on TCP, since code may appear there later.
 
-**Test.** `tests/bugs/programs/code_mapped_past_its_file_kills_program.sh`
+**Test.** `tests/bugs/loader/code_mapped_past_its_file_kills_program.sh`

@@ -10,4 +10,6 @@ reads that queue.
 **Fix.** Once such a worker is ready, the supervisor shuts its socket down and hangs up on the queue, whose callers then try again. The
 outgoing worker cannot do that, since it cannot tell 0.2.0 from 0.3.0, which goes on with the same socket.
 
-**Test.** `tests/bugs/operator/command_waits_in_vain_during_downgrade.py`
+**Test.** `tests/bugs/upgrades/command_waits_in_vain_during_downgrade.py`
+
+The script now makes the same steps with 0.4.0.

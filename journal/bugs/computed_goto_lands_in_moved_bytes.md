@@ -12,4 +12,4 @@ immediate.
 bounds. Reading the tables instead would have had to guess their base and width. Code with no unwind table is still exposed.
 A survey of 3,700 files then found one static program off rings, for a `futex` inside its `printf`. A site with that number is left without harm.
 
-**Test.** `tests/bugs/programs/computed_goto_lands_in_moved_bytes.sh`
+**Test.** `tests/bugs/loader/computed_goto_lands_in_moved_bytes.sh`

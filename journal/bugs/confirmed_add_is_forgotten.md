@@ -12,4 +12,4 @@ anywhere.
 
 **Cost.** Each waits for one write of state.json, or up to 250 ms when the disk stalls, or 750 ms when [the spare folder stalls too](stalled_spare_folder_hangs_add.md).
 
-**Test.** `tests/bugs/fleet/confirmed_add_is_forgotten.py`
+**Test.** `tests/bugs/agent/confirmed_add_is_forgotten.py`

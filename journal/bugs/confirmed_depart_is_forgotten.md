@@ -11,5 +11,5 @@ that a full disk does not stop migrations, the file ends in blanks, and is overw
 made. A failed `depart` leaves the VM sealed, because an earlier one may have been confirmed. A stalled disk gets 250
 ms, after which [a spare copy](stalled_disk_forgets_departure.md) is written.
 
-**Test.** `tests/bugs/operator/confirmed_depart_is_forgotten.py` shows it, and
+**Test.** `tests/bugs/migration/confirmed_depart_is_forgotten.py` shows it, and
 `test_a_departure_is_confirmed_only_once_it_is_stored` in `tests/agent/test_agent_stalls.py` covers the refusal.

@@ -7,4 +7,4 @@ sweep reset it, unless a next owner had been announced.
 
 **Fix.** Those deaths have a date for it too.
 
-**Test.** `tests/bugs/fleet/connect_after_reboot_is_reset.py`
+**Test.** `tests/bugs/crashes/connect_after_reboot_is_reset.py`

@@ -7,4 +7,4 @@ linear, so a call made after the death looked older than it.
 
 **Fix.** Its age is taken at the least: a second for each repeat, and the part of the present wait that has passed.
 
-**Test.** `tests/bugs/fleet/connect_to_new_owner_behind_queue.py` shows it.
+**Test.** `tests/bugs/crashes/connect_to_new_owner_behind_queue.py` shows it.

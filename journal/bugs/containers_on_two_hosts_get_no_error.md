@@ -19,4 +19,4 @@ tenants in the records, which 0.3.0 would not set.
 A stranger at such an address loses its connections only if it is silent for over a second at the moment of the death. The VM `host` is left
 out, since most of its connections have nothing to do with Nearwire.
 
-**Test.** `tests/bugs/fleet/containers_on_two_hosts_get_no_error.py`
+**Test.** `tests/bugs/crashes/containers_on_two_hosts_get_no_error.py`

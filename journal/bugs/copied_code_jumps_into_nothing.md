@@ -10,4 +10,4 @@
 tries each stub, finds the copy, gives it the original instructions and moves the process to TCP. We rejected undoing all patches when writable code
 is mapped: that is unsafe with threads, and too late for a copy that is protected afterwards. It still crashes where no handler of the guest's runs, and goes astray if the jump lands in other code.
 
-**Test.** `tests/bugs/programs/copied_code_jumps_into_nothing.sh`
+**Test.** `tests/bugs/loader/copied_code_jumps_into_nothing.sh`

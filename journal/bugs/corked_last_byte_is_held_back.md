@@ -9,4 +9,4 @@ read as a clean end.
 
 **Fix.** If it has not left, the guest sets `TCP_NODELAY` for a moment, which sends it.
 
-**Test.** `tests/bugs/record/corked_last_byte_is_held_back.py`.
+**Test.** `tests/bugs/sockets/corked_last_byte_is_held_back.py`.

@@ -10,4 +10,4 @@ error.
 **Fix.** The guest follows each connection that another guest has left to it from the program's start. The triggers on `read` and `write`
 are gone. A program that is executed for each connection now pays for redirecting its calls.
 
-**Test.** `tests/bugs/load/crash_error_after_exec.py`.
+**Test.** `tests/bugs/crashes/crash_error_after_exec.py`.

@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** It answers only once all are restored.
 
-**Test.** `tests/bugs/fleet/crash_in_agents_absence_is_disclaimed.py`
+**Test.** `tests/bugs/crashes/crash_in_agents_absence_is_disclaimed.py`

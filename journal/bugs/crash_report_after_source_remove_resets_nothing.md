@@ -8,4 +8,4 @@ both hosts, and its partner waited for ever.
 **Fix.** It keeps the name for as long. The report then makes the VM missing, as the end of its process would, so one that lives elsewhere can answer for itself.
 A worker that is replaced in between still forgets the name.
 
-**Test.** `tests/bugs/fleet/crash_report_after_source_remove_resets_nothing.py`
+**Test.** `tests/bugs/crashes/crash_report_after_source_remove_resets_nothing.py`

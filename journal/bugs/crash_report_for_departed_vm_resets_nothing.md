@@ -8,4 +8,4 @@ keepalives.
 
 **Fix.** The report silences it unless another host has announced it.
 
-**Test.** `tests/bugs/fleet/crash_report_for_departed_vm_resets_nothing.py` shows it.
+**Test.** `tests/bugs/migration/crash_report_for_departed_vm_resets_nothing.py` shows it.

@@ -9,4 +9,4 @@ later report then named a VM that nobody knew.
 **Fix.** A row leaves only with a verdict. A VM whose namespace has gone has ended, or is missing if it had departed. If
 it has a living `--pid`, that process is still watched. See [a VM's life](../a-vms-life.md).
 
-**Test.** `tests/bugs/operator/crash_report_lost_if_namespace_is_gone.py` shows it.
+**Test.** `tests/bugs/crashes/crash_report_lost_if_namespace_is_gone.py` shows it.

@@ -11,4 +11,4 @@ A model found it, as an independent tester of an earlier fix.
 Dropping the report altogether would be simpler, but a program that started in the agent's absence and outlived the crash would then hold
 its partners for ever.
 
-**Test.** `tests/bugs/fleet/crash_report_resets_next_run.py`
+**Test.** `tests/bugs/crashes/crash_report_resets_next_run.py`

@@ -9,4 +9,4 @@ removed the VM, so a later `vm remove --crashed` found none.
 **Fix.** The namespace of such a VM stays on record until that report, the next `vm add` or the end of its path. The report then resets
 what its programs hold, [unless they are a next run](crash_report_resets_next_run.md). [Without a report](unseen_crash_spares_frozen_programs.md), the processes' ages decide.
 
-**Test.** `tests/bugs/fleet/crash_while_agent_is_stopped_resets_nothing.py`
+**Test.** `tests/bugs/crashes/crash_while_agent_is_stopped_resets_nothing.py`

@@ -8,4 +8,4 @@ A frozen VM's `--pid` was killed as the worker was replaced, and its partner nev
 **Fix.** Each worker leaves its pulse in the supervisor's memfd. The next one silences
 [the processes that are older than that](unseen_crash_spares_frozen_programs.md).
 
-**Test.** `tests/bugs/fleet/crash_while_worker_restarts_resets_nothing.py` shows it.
+**Test.** `tests/bugs/crashes/crash_while_worker_restarts_resets_nothing.py` shows it.

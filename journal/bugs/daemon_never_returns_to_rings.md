@@ -8,5 +8,5 @@
 
 **Fix.** The child counts its watches.
 
-**Test.** `tests/bugs/threads/daemon_never_returns_to_rings.py`, and
+**Test.** `tests/bugs/fork_and_exec/daemon_never_returns_to_rings.py`, and
 `SharedEpoll.ChildReturnsToRingsWithAWatchedSocketOnceItsParentHasGone`.

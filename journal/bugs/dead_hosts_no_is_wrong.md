@@ -8,4 +8,4 @@ for it. And only the host of an address's last death was asked.
 **Fix.** Any connection that the VM's kernel has ever reset or deferred makes its host unable to tell, and so does a lost namespace. The host of the death before is asked too.
 So a host now denies a connection to a VM's own address only for one whose connections all ended cleanly. Three deaths on three hosts, while the partner cannot ask, still hide the first.
 
-**Test.** `tests/bugs/fleet/dead_hosts_no_is_wrong.py`
+**Test.** `tests/bugs/crashes/dead_hosts_no_is_wrong.py`

@@ -13,4 +13,4 @@ namespace holds. The slow restarts had no other fault in common, and the soak's 
 
 **Fix.** The packet sockets are closed last, after the lock. The same errors now come after 1.3 to 1.4 s, as they do with no restart.
 
-**Test.** `tests/bugs/fleet/dead_workers_taps_delay_its_successor.py` shows it.
+**Test.** `tests/bugs/crashes/dead_workers_taps_delay_its_successor.py` shows it.

@@ -10,4 +10,4 @@ challenged. The firewall dropped the challenges.
 nothing since are asked, and reset if they stay silent. A worker that starts between the two
 [asks the next owner's agent](new_worker_forgets_dead_writers_reader.md).
 
-**Test.** `tests/bugs/fleet/dead_writer_then_firewalled_owner_hangs_reader.py` shows it.
+**Test.** `tests/bugs/networks/dead_writer_then_firewalled_owner_hangs_reader.py` shows it.

@@ -11,4 +11,4 @@ It also believed any FIN from a peer that had shut down, even one that arrived a
 **Fix.** The agent's word of the death is enough, and `shutdown` ends both rings, so that the kernel sends that reset itself.
 See [the journal of endings](../how-connections-end.md).
 
-**Test.** `tests/bugs/record/death_behind_backlog_gives_false_eof.py`, and the differential case `Ending.BehindABacklogIsAResetAtOnce`.
+**Test.** `tests/bugs/sockets/death_behind_backlog_gives_false_eof.py`, and the differential case `Ending.BehindABacklogIsAResetAtOnce`.

@@ -8,4 +8,4 @@
 
 **Fix.** The same as for [the false end of file](death_behind_backlog_gives_false_eof.md).
 
-**Test.** `tests/bugs/record/death_behind_backlog_sends_no_reset.py`, and the differential case `Ending.BehindABacklogIsAResetAtOnce`.
+**Test.** `tests/bugs/sockets/death_behind_backlog_sends_no_reset.py`, and the differential case `Ending.BehindABacklogIsAResetAtOnce`.

@@ -11,4 +11,4 @@ and writes passed over that.
 **Fix.** Once any holder has reported the first, a call that asks about errors clears the kernel's. It leaves a rebuilt socket's alone, since a
 hand-back puts the first there. Telling that by the hand-back's stamp failed once, presumably because inodes are recycled with their times.
 
-**Test.** `tests/bugs/record/death_behind_backlog_shows_reset_twice.py`.
+**Test.** `tests/bugs/sockets/death_behind_backlog_shows_reset_twice.py`.

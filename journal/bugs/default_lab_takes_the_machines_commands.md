@@ -9,4 +9,4 @@ A model found it by reading.
 **Fix.** A lab that is not named and has no agent left yields to the machine's agent. If both run, a command that changes something asks
 which is meant. Reports still show the lab, as the README's tour expects.
 
-**Test.** `tests/bugs/fleet/default_lab_takes_the_machines_commands.py`
+**Test.** `tests/bugs/agent/default_lab_takes_the_machines_commands.py`

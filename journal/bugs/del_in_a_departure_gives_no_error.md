@@ -17,4 +17,4 @@ out of its namespace. That would trade a missing error for resets of healthy con
 
 **What users can do.** Disconnect a container before its departure or after its arrival. Programs that set a keepalive get their error from that.
 
-**Test.** `tests/bugs/containers/del_in_a_departure_gives_no_error.py`, which is expected to fail.
+**Test.** `tests/bugs/migration/del_in_a_departure_gives_no_error.py`, which is expected to fail.

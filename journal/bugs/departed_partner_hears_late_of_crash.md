@@ -7,4 +7,4 @@ A model read it from the code, and another showed it. It is open. Release 0.3.0 
 **Why it stays.** That is a choice, and no necessity, where the dead VM's host can say that [nothing remains](../what-a-dead-vm-leaves.md). A container with the default tenant does not know
 which VM to ask about, so each claim would have to carry that answer. It was not built.
 
-**Test.** `tests/bugs/fleet/departed_partner_hears_late_of_crash.py` shows it, and is marked as open.
+**Test.** `tests/bugs/migration/departed_partner_hears_late_of_crash.py` shows it, and is marked as open.

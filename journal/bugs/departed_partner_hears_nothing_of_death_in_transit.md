@@ -6,4 +6,4 @@ A model found it, as an independent tester. In an evacuation both VMs had depart
 
 **Fix.** Against such a VM they count while it has a carrier, [as any other partner's do](paused_partner_resets_vm_in_transit.md), until another host announces it.
 
-**Test.** `tests/bugs/fleet/departed_partner_hears_nothing_of_death_in_transit.py`
+**Test.** `tests/bugs/migration/departed_partner_hears_nothing_of_death_in_transit.py`

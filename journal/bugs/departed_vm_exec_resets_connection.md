@@ -12,4 +12,4 @@ the first is refused. Keeping the first name until the next host asks for it wou
 earlier release. After `vm remove` the VM has no agent at all, and such a hand-back still ends in a
 reset.
 
-**Test.** `tests/bugs/operator/departed_vm_exec_resets_connection.py` shows it.
+**Test.** `tests/bugs/migration/departed_vm_exec_resets_connection.py` shows it.

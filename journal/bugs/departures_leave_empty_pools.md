@@ -9,4 +9,4 @@
 **Fix.** It frees the empty blocks of each channel that has unread bytes. One byte now keeps 36 KiB, which [the budget still
 forgets](new_worker_forgets_ended_channels.md).
 
-**Test.** `tests/bugs/record/departures_leave_empty_pools.py`
+**Test.** `tests/bugs/memory/departures_leave_empty_pools.py`

@@ -10,4 +10,4 @@ mark.
 **Fix.** None, and the bug is open. The two leave the same socket behind, and the agent cannot mark each of thousands within the time that
 it has.
 
-**Test.** `tests/bugs/record/destroyed_socket_reads_reset_after_a_crash.py`.
+**Test.** `tests/bugs/sockets/destroyed_socket_reads_reset_after_a_crash.py`.

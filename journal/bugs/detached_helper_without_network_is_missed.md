@@ -10,4 +10,4 @@ read EOF without the bytes before it.
 **Fix.** A socket that has gone through `exec`, been passed or been taken stays on TCP for good, in every holder, and the search is gone.
 See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/detached_helper_without_network_is_missed.py`.
+**Test.** `tests/bugs/passing/detached_helper_without_network_is_missed.py`.

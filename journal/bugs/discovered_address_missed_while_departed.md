@@ -7,4 +7,4 @@ never registered.
 
 **Fix.** Registering no longer does that, so discovery follows a departed VM like any other.
 
-**Test.** `tests/bugs/operator/discovered_address_missed_while_departed.py` shows it.
+**Test.** `tests/bugs/migration/discovered_address_missed_while_departed.py` shows it.

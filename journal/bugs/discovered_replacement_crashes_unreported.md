@@ -8,4 +8,4 @@ first.
 
 **Fix.** The fleet is told of each VM whose addresses change.
 
-**Test.** `tests/bugs/operator/discovered_replacement_crashes_unreported.py` shows it.
+**Test.** `tests/bugs/crashes/discovered_replacement_crashes_unreported.py` shows it.

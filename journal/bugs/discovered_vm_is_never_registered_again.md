@@ -9,4 +9,4 @@ A model found it, as an independent tester.
 **Fix.** After that report it reads the namespace's count of TCP connections four times a second, and registers it when that rises. Doing so at
 once or after a fixed time would be simpler, but would claim the addresses for a dead namespace, perhaps against a next run on another host.
 
-**Test.** `tests/bugs/operator/discovered_vm_is_never_registered_again.py`
+**Test.** `tests/bugs/agent/discovered_vm_is_never_registered_again.py`

@@ -8,4 +8,4 @@ code that skips a namespace which fails.
 **Fix.** It opens one namespace at a time, and keeps nothing for a refused one, which it tries again at the next change of mounts. A failed
 announcement is logged.
 
-**Test.** `tests/bugs/operator/discovery_past_file_limit_keeps_agent_from_starting.py`
+**Test.** `tests/bugs/agent/discovery_past_file_limit_keeps_agent_from_starting.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Nothing is dropped if the signal has a handler, and the C library's stays held.
 
-**Test.** `tests/bugs/threads/dislodged_acceptor_loses_setuids_signal.py`.
+**Test.** `tests/bugs/signals/dislodged_acceptor_loses_setuids_signal.py`.

@@ -8,4 +8,4 @@ A model saw it, as an independent tester.
 
 **Fix.** It is a failure. A missing agent stays a warning, since `doctor` is also for a host on which none has been started yet.
 
-**Test.** `tests/bugs/fleet/doctor_passes_with_different_keys.py`
+**Test.** `tests/bugs/monitoring/doctor_passes_with_different_keys.py`

@@ -8,4 +8,4 @@ rings that no command governed, and `vm depart` failed.
 **Fix.** It asks the program on disk for its layout first, and seals everything unless that is its own. See
 [reloads](../reloads.md).
 
-**Test.** `tests/bugs/operator/downgrade_leaves_rings_unsealed.py` shows it.
+**Test.** `tests/bugs/upgrades/downgrade_leaves_rings_unsealed.py` shows it.

@@ -11,4 +11,4 @@ bytes and read a clean EOF.
 descriptors, which a guest opens and which fails any other read. See [the design](../changing-hands.md). That release's agent refuses the
 request, so its programs get an error.
 
-**Test.** `tests/bugs/operator/downgrade_then_exec_skips_bytes.py`.
+**Test.** `tests/bugs/upgrades/downgrade_then_exec_skips_bytes.py`.

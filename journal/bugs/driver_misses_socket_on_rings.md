@@ -12,4 +12,4 @@ that gave it away.
 has gone. The descriptors from before a process's first socket are examined once, since the guest has not seen them opened. A socket that a
 driver may have counts as having changed hands. If its unread bytes cannot be handed back, the call gives `ENOBUFS`.
 
-**Test.** `tests/bugs/debian/driver_misses_socket_on_rings.py`, and `Driver.ThatAChildHasGivenASocketKeepsItsParentOnTcp`.
+**Test.** `tests/bugs/sockets/driver_misses_socket_on_rings.py`, and `Driver.ThatAChildHasGivenASocketKeepsItsParentOnTcp`.

@@ -11,5 +11,5 @@ that it sees the unit's value again. A unit's own
 `NEARWIRE_SECCOMP_TRIAL=no` now wins too. systemd treats the file's name as a pattern, so the backslashes of an escaped
 unit name are left out of it.
 
-**Test.** `tests/bugs/containers/drop_in_drops_the_services_own_preload.py` shows it, and
+**Test.** `tests/bugs/services/drop_in_drops_the_services_own_preload.py` shows it, and
 `tests/packaging/test_systemd.py` covers the escaped name and a change of the value.

@@ -9,4 +9,4 @@ file. systemd opens the output anew for each command.
 **Fix.** The drop-in has no command after the stop. A first command before the start removes the unit's last file, and
 those of all units that are not running.
 
-**Test.** `tests/bugs/containers/drop_in_erases_the_services_output.py` shows it.
+**Test.** `tests/bugs/services/drop_in_erases_the_services_output.py` shows it.

@@ -9,4 +9,4 @@ systemd's time limit.
 **Fix.** `prepare-service` does not wait if no agent is running, and waits a second at most for one that is. A
 restarting agent still carries the request out afterwards.
 
-**Test.** `tests/bugs/containers/drop_in_fails_a_service_when_the_agent_is_down.py` shows it.
+**Test.** `tests/bugs/services/drop_in_fails_a_service_when_the_agent_is_down.py` shows it.

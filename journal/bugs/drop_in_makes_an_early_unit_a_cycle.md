@@ -9,4 +9,4 @@ the agent or that target out.
 
 **Fix.** It now waits only for `local-fs.target`. A unit that runs before the file systems are mounted has no network either.
 
-**Test.** `tests/bugs/containers/drop_in_makes_an_early_unit_a_cycle.py`
+**Test.** `tests/bugs/services/drop_in_makes_an_early_unit_a_cycle.py`

@@ -10,4 +10,4 @@ ordering of its own may now register the machine before that has its addresses, 
 
 A unit that runs before `basic.target` [needed more](drop_in_makes_an_early_unit_a_cycle.md).
 
-**Test.** `tests/bugs/containers/drop_in_makes_an_ordering_cycle.py` shows it.
+**Test.** `tests/bugs/services/drop_in_makes_an_ordering_cycle.py` shows it.

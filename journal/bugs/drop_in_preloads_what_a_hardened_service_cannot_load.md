@@ -9,4 +9,4 @@ the installation, the dynamic linker's complaint went into each client's stream.
 exit status from systemd, and preloads only after a success.
 Success is the status 100: a first try used 0, which systemd also reports for a command that it cannot execute.
 
-**Test.** `tests/bugs/containers/drop_in_preloads_what_a_hardened_service_cannot_load.py` shows it.
+**Test.** `tests/bugs/services/drop_in_preloads_what_a_hardened_service_cannot_load.py` shows it.

@@ -9,4 +9,4 @@ That step was then never reached.
 **Fix.** The step is an `ExecCondition`, which systemd runs before every `ExecStartPre`, and whose failure is ignored. A unit's own `ExecCondition`
 still comes first.
 
-**Test.** `tests/bugs/containers/drop_in_stale_variables_kill_hardened_service.py` shows it.
+**Test.** `tests/bugs/services/drop_in_stale_variables_kill_hardened_service.py` shows it.

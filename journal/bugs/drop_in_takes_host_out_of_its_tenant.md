@@ -9,4 +9,4 @@ their rings and their errors.
 
 **Fix.** It asks for [the tenant that the VM has](add_without_tenant_moves_vm.md).
 
-**Test.** `tests/bugs/containers/drop_in_takes_host_out_of_its_tenant.py`
+**Test.** `tests/bugs/services/drop_in_takes_host_out_of_its_tenant.py`

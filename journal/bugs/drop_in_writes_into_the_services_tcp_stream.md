@@ -11,4 +11,4 @@ and reports trouble to the system's log. A shell script was not enough: the dyna
 `LD_PRELOAD` into it as root, and complain on the connection if a library was missing, before its first line ran. So the
 helper is a static program. For the same reason it leaves a service alone whose root folder lacks the library.
 
-**Test.** `tests/bugs/containers/drop_in_writes_into_the_services_tcp_stream.py` shows it.
+**Test.** `tests/bugs/services/drop_in_writes_into_the_services_tcp_stream.py` shows it.

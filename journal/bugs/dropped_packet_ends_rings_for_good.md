@@ -9,4 +9,4 @@ Its count of bytes sent then stayed 1 too high.
 
 **Fix.** A socket that the guest has seen made by `socket` is known to have dialled.
 
-**Test.** `tests/bugs/record/dropped_packet_ends_rings_for_good.py`.
+**Test.** `tests/bugs/networks/dropped_packet_ends_rings_for_good.py`.

@@ -11,4 +11,4 @@ This bug is open.
 **Why it stays.** Calls on files that the guest does not follow leave no note, so there is no telling that none is under way. Noting them would cost every `read` of every
 file. Failing the `dup2` would keep the connection, but a program that does not check it would go on with the wrong file.
 
-**Test.** `tests/bugs/record/dup2_among_threads_resets_without_agent.py`, which is expected to fail.
+**Test.** `tests/bugs/descriptors/dup2_among_threads_resets_without_agent.py`, which is expected to fail.

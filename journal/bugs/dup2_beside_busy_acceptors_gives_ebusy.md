@@ -11,5 +11,5 @@ to the same copy meanwhile, or made a new one there. After 1,000 tries it gave u
 number uses the listener's own. If that is the number, as at the close of a listener with no copy, it waits. With 8 threads the slowest
 `dup2` of a run fell from 98 to 156 ms to under 4 ms.
 
-**Test.** `tests/bugs/threads/dup2_races_guests_new_descriptor.py`. For a while it went on after `EBUSY`. It now has its first, strict form again, and
+**Test.** `tests/bugs/descriptors/dup2_races_guests_new_descriptor.py`. For a while it went on after `EBUSY`. It now has its first, strict form again, and
 then repeats that with 64 threads.

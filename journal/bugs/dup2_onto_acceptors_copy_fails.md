@@ -8,4 +8,4 @@
 
 **Fix.** They are [dislodged](../closing-under-a-call.md#accept), and go back to their wait.
 
-**Test.** `tests/bugs/threads/dup2_onto_acceptors_copy_fails.py`.
+**Test.** `tests/bugs/descriptors/dup2_onto_acceptors_copy_fails.py`.

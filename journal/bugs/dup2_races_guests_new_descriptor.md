@@ -9,4 +9,4 @@ the guest closed the program's descriptor.
 
 **Fix.** In a process with several threads, one onto a free number is made under the process's lock.
 
-**Test.** `tests/bugs/threads/dup2_races_guests_new_descriptor.py`.
+**Test.** `tests/bugs/descriptors/dup2_races_guests_new_descriptor.py`.

@@ -9,4 +9,4 @@
 **Fix.** A `sendfile` ends its turn after each step. The waiter marks the holder's flag, and so notices a new turn however brief the gap
 was.
 
-**Test.** `tests/bugs/record/dup2_under_a_send_gives_ebusy.py`.
+**Test.** `tests/bugs/descriptors/dup2_under_a_send_gives_ebusy.py`.

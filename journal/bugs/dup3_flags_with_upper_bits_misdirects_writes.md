@@ -14,4 +14,4 @@ expects the call to change nothing. The guest's table then keeps the number's ol
 
 **Cost.** None.
 
-**Test.** `tests/bugs/record/dup3_flags_with_upper_bits_misdirects_writes.py`
+**Test.** `tests/bugs/descriptors/dup3_flags_with_upper_bits_misdirects_writes.py`

@@ -10,5 +10,5 @@
 open. Binding the socket again would hold its port, fails where a listener or another connection has that, and would change a later
 `connect`. Without the disconnect, such a holder would read a false end of file.
 
-**Test.** `tests/bugs/record/earlier_holder_loses_own_address.py` shows what is open. The earlier guest was only read:
+**Test.** `tests/bugs/passing/earlier_holder_loses_own_address.py` shows what is open. The earlier guest was only read:
 `Death.LeavesAnEarlierChildTheSurvivorsAddress` passes without the change too, since a fork has the peer send a real reset.

@@ -15,4 +15,6 @@ migration is worse than this reset, which 0.3.0 has too.
 
 **What users can do.** Restart the program, as the upgrade's steps say.
 
-**Test.** `tests/bugs/operator/earlier_releases_program_is_reset_while_departed.py`, which is expected to fail.
+**Test.** `tests/bugs/upgrades/earlier_releases_program_is_reset_while_departed.py`, which is expected to fail.
+
+That was with 0.3.0, which is no longer served. The script now runs with 0.4.0, where the bytes arrive.

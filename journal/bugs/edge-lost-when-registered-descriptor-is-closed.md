@@ -9,4 +9,4 @@ migration came meanwhile.
 
 **Fix.** The hold is deleted (../no-hold.md), so every `EAGAIN` and every edge after one is the kernel's own.
 
-**Test.** `tests/bugs/sockets/edge-lost-when-registered-descriptor-is-closed.py`.
+**Test.** `tests/bugs/epoll/edge-lost-when-registered-descriptor-is-closed.py`.

@@ -10,4 +10,4 @@ kernel had reserved for them, and began again.
 
 **Fix.** `EMFILE` dislodges nobody. A thread that is dislodged for another reason goes on waiting, whether or not a number is free.
 
-**Test.** `tests/bugs/threads/emfile_elsewhere_fails_blocked_accept.py`.
+**Test.** `tests/bugs/descriptors/emfile_elsewhere_fails_blocked_accept.py`.

@@ -10,4 +10,4 @@ No event was late or missing, and a thread that was already asleep got the kerne
 **Not fixed.** TCP promises no order between connections. Listing the kernel's events first would put them ahead of earlier ring bytes, such as a last command before a close.
 A close could stamp its ring, but that was not tried.
 
-**Test.** `tests/bugs/record/end_of_file_is_reported_out_of_order.py` is expected to fail.
+**Test.** `tests/bugs/epoll/end_of_file_is_reported_out_of_order.py` is expected to fail.

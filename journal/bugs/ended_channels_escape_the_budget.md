@@ -12,4 +12,4 @@ ended. New connections then stay on TCP sooner. A departure and a new worker sti
 VM; each can exceed the budget once, by what it held. An inotify watch on the memfd would need no mapping, but root has only 128 instances for the
 whole machine.
 
-**Test.** `tests/bugs/guards/ended_channels_escape_the_budget.py`. [The rest](new_worker_forgets_ended_channels.md) has a script of its own.
+**Test.** `tests/bugs/memory/ended_channels_escape_the_budget.py`. [The rest](new_worker_forgets_ended_channels.md) has a script of its own.

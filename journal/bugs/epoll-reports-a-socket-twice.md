@@ -14,4 +14,4 @@ registration. A twin that has gone is freed. Following every watched descriptor'
 would put pipes and Unix sockets on the slow path. Other dead watches still wait for their number's next use, which
 bounds them at 128 bytes a number.
 
-**Test.** `tests/bugs/sockets/epoll-reports-a-socket-twice.py`.
+**Test.** `tests/bugs/epoll/epoll-reports-a-socket-twice.py`.

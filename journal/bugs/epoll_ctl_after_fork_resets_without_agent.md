@@ -13,4 +13,4 @@ Asking who holds the socket was the first idea, but a server's other threads mak
 
 The price is paid by [a later user that lacks the socket](child_without_socket_misses_event.md).
 
-**Test.** `tests/bugs/record/epoll_ctl_after_fork_resets_without_agent.py`. The case `SharedEpoll.ChildFindsWhatItsParentChangedBeforeItsFirstWait` covers the later user.
+**Test.** `tests/bugs/epoll/epoll_ctl_after_fork_resets_without_agent.py`. The case `SharedEpoll.ChildFindsWhatItsParentChangedBeforeItsFirstWait` covers the later user.

@@ -11,4 +11,4 @@ the agent ran again.
 nested, polled or inherited, and would fire for ever after a clean FIN unless it were taken out in time. Sealing such a socket's rings
 does nothing for bytes that are unread already.
 
-**Test.** `tests/bugs/record/epoll_for_errors_misses_death_with_agent_away.py`.
+**Test.** `tests/bugs/epoll/epoll_for_errors_misses_death_with_agent_away.py`.

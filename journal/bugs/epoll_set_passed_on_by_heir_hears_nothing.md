@@ -10,4 +10,4 @@ The other waited on it, and missed ring bytes of a socket that it did not hold.
 **Fix.** None, and the bug is open. The only sure rule is TCP for every set that has gone through `exec`. That would take all of Erlang
 off rings, whose helper inherits its set and closes it.
 
-**Test.** `tests/bugs/sockets/epoll_set_passed_on_by_heir_hears_nothing.py`.
+**Test.** `tests/bugs/epoll/epoll_set_passed_on_by_heir_hears_nothing.py`.

@@ -10,4 +10,4 @@ bells went to a new set.
 
 **Fix.** The sleepers are woken first, and go on in the program's set. If one has not left within 100 ms, the private set stays.
 
-**Test.** `tests/bugs/record/epoll_sleeper_is_deaf_after_emfile.py`.
+**Test.** `tests/bugs/epoll/epoll_sleeper_is_deaf_after_emfile.py`.

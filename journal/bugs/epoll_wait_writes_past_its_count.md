@@ -10,4 +10,4 @@
 edges to an array that is partly bad, which is worse, and cannot help a wait that began on the direct path. No program that we know reads
 past the count.
 
-**Test.** `tests/bugs/threads/epoll_wait_writes_past_its_count.py`.
+**Test.** `tests/bugs/epoll/epoll_wait_writes_past_its_count.py`.

@@ -9,4 +9,4 @@ took a dead VM's address, and passed for that VM after a migration, so idle part
 keeps its plain number, and so does a VM that arrives with one on record. A VM that moves to a host of 0.3.0 looks like
 a new owner of its addresses there, so its connections are asked whether they live.
 
-**Test.** `tests/bugs/fleet/equal_incarnations_hide_crash.py` shows it.
+**Test.** `tests/bugs/crashes/equal_incarnations_hide_crash.py` shows it.

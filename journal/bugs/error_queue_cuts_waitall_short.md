@@ -12,4 +12,4 @@ were in the ring, which a program takes for the end of the stream. Plain TCP wai
 **Fix.** On a socket with `SO_ZEROCOPY`, `POLLERR` alone no longer ends a read that has bytes, and the socket keeps its rings. The cost is that a passing ICMP error
 does not cut such a read short either, as it would on TCP with `IP_RECVERR`. The next call gets that error. An error that ends the connection still ends the read.
 
-**Test.** `tests/bugs/record/error_queue_cuts_waitall_short.py`
+**Test.** `tests/bugs/sockets/error_queue_cuts_waitall_short.py`

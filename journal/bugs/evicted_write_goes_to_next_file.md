@@ -8,4 +8,4 @@
 
 **Fix.** A write is [cut only by a filter for all threads](../standing-aside.md). Its rest then begins at once, with `MSG_NOSIGNAL`.
 
-**Test.** `tests/bugs/threads/evicted_write_goes_to_next_file.py`
+**Test.** `tests/bugs/descriptors/evicted_write_goes_to_next_file.py`

@@ -10,4 +10,4 @@ kernel refuses for an exclusive registration.
 
 **Fix.** The hold is deleted (../no-hold.md), so every `EAGAIN` and every edge after one is the kernel's own.
 
-**Test.** `tests/bugs/sockets/exclusive-edge-lost-at-switch.py`.
+**Test.** `tests/bugs/epoll/exclusive-edge-lost-at-switch.py`.

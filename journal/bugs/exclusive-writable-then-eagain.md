@@ -8,4 +8,4 @@ A model, working as an independent tester of release 0.3.0, found it.
 
 **Fix.** The hold is deleted (../no-hold.md), so every `EAGAIN` and every edge after one is the kernel's own.
 
-**Test.** `tests/bugs/sockets/exclusive-writable-then-eagain.py`.
+**Test.** `tests/bugs/epoll/exclusive-writable-then-eagain.py`.

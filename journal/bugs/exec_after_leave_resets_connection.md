@@ -8,4 +8,4 @@ Nearwire, stalled for 5 s and lost the connection.
 **Fix.** The worker goes on taking those VMs' hand-backs, as it does for a departed VM, until their namespaces go. The
 next worker does not know them, so after a reload or a stop such a hand-back still ends in a reset.
 
-**Test.** `tests/bugs/operator/exec_after_leave_resets_connection.py` shows it.
+**Test.** `tests/bugs/migration/exec_after_leave_resets_connection.py` shows it.

@@ -9,4 +9,4 @@ A model found it, as an independent tester of [an earlier fix](exec_after_remove
 A VM that is removed while it is departed still gets no door, since as a rule it has left. The agent would otherwise hold the namespace of every
 VM that has migrated away, for as long as its programs run. If such a VM runs on with no host, it is as if the agent had stopped.
 
-**Test.** `tests/bugs/operator/exec_after_remove_and_reload_resets_connection.py`
+**Test.** `tests/bugs/migration/exec_after_remove_and_reload_resets_connection.py`

@@ -20,4 +20,4 @@ A VM that is removed while departed keeps no door, as before.
 
 **What was not done.** A survey at the removal would hold every removed namespace while it ran, and with it the link's name, which a next run may want.
 
-**Test.** `tests/bugs/operator/exec_after_remove_of_idle_vm_resets_connection.py`.
+**Test.** `tests/bugs/migration/exec_after_remove_of_idle_vm_resets_connection.py`.

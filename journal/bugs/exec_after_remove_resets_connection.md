@@ -10,4 +10,4 @@ reset.
 **Fix.** A plain removal keeps one too, until the processes that had sessions have ended. It goes at that moment, since it holds the
 namespace and so the link's name, which a next run may want.
 
-**Test.** `tests/bugs/operator/exec_after_remove_resets_connection.py`
+**Test.** `tests/bugs/migration/exec_after_remove_resets_connection.py`

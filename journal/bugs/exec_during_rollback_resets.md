@@ -8,4 +8,4 @@
 
 **Fix.** If its own library or loader has been replaced, the process waits the full 5 s for an agent, as for a program outside Nearwire.
 
-**Test.** `tests/bugs/operator/exec_during_rollback_resets.py`
+**Test.** `tests/bugs/upgrades/exec_during_rollback_resets.py`

@@ -10,4 +10,4 @@ clean EOF.
 **Fix.** Unread bytes are always handed back at `exec`. If no agent does that, a wrapper takes the place of each of the socket's
 descriptors, which a guest opens and which fails any other read. See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/exec_misses_high_duplicate.py`.
+**Test.** `tests/bugs/fork_and_exec/exec_misses_high_duplicate.py`.

@@ -11,4 +11,4 @@ with no error.
 descriptors, which a guest opens and which fails any other read. See [the design](../changing-hands.md). The forecast now decides only how
 long to wait for the agent.
 
-**Test.** `tests/bugs/hands/exec_of_program_with_early_code_or_no_guest.py`.
+**Test.** `tests/bugs/fork_and_exec/exec_of_program_with_early_code_or_no_guest.py`.

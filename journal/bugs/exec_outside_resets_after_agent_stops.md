@@ -16,4 +16,9 @@ about 10 ms for each socket, and a busy host has thousands with a slow reader. A
 cost those their rings. And a stop that is cut short in a rebuild, with no successor, resets a connection that needed no agent at all.
 A process that relays the bytes would give the program another socket, with the wrong addresses and options.
 
-**Test.** `tests/bugs/hands/exec_outside_resets_after_agent_stops.py`. It is expected to fail.
+We also tried leaving a process that seals everything and then only serves hand-backs, which is what an agent is after `agent drain`. With that in place of the
+stop, the script's `exec` took 0.1 s and read every byte. But a stop cannot become that. The bytes may stay unread for as long as their program lives, and
+[systemd and Kubernetes kill what stays behind](../restart-signal.md). A wait of some seconds would slow every stop beside a slow reader, and only move the fault.
+So an operator who wants no such reset drains the agent, and leaves it running until those programs have read their bytes or ended.
+
+**Test.** `tests/bugs/fork_and_exec/exec_outside_resets_after_agent_stops.py`. It is expected to fail.

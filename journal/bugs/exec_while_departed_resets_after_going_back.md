@@ -9,4 +9,6 @@ Its library, which the next program gets, cannot open a wrapper. The reset is vi
 
 **What users can do.** Restart the program after going back.
 
-**Test.** `tests/bugs/operator/exec_while_departed_resets_after_going_back.py`, which is expected to fail.
+**Test.** `tests/bugs/upgrades/exec_while_departed_resets_after_going_back.py`, which is expected to fail.
+
+That was with 0.3.0, which is no longer served. The script now runs with 0.4.0, where the bytes arrive.

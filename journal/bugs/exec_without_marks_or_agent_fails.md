@@ -12,4 +12,4 @@ This bug is open.
 **Why it stays.** A parcel with no count would give the bytes both to the next program and to the parent that stays. The error is visible, and the other
 holders lose nothing.
 
-**Test.** `tests/bugs/record/exec_without_marks_or_agent_fails.py`, which is expected to fail.
+**Test.** `tests/bugs/fork_and_exec/exec_without_marks_or_agent_fails.py`, which is expected to fail.

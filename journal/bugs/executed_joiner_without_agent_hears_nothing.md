@@ -19,4 +19,4 @@ We kept the other fix, because the reset that it cured met any epoll server that
 
 The same tester saw two like cases once each, with no agent. A one-shot fired in both parent and child, and a program that got the set without the socket heard nothing.
 
-**Test.** `tests/bugs/record/executed_joiner_without_agent_hears_nothing.py`, which is expected to fail.
+**Test.** `tests/bugs/epoll/executed_joiner_without_agent_hears_nothing.py`, which is expected to fail.

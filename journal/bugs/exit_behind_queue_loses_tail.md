@@ -7,4 +7,4 @@ host, a reader got 0.13 of 2 MB and then `ECONNRESET`.
 
 **Fix.** A question counts as unanswered only once the dead VM's host has answered [something that left after it](../what-a-dead-vm-leaves.md).
 
-**Test.** `tests/bugs/fleet/exit_behind_queue_loses_tail.py`
+**Test.** `tests/bugs/crashes/exit_behind_queue_loses_tail.py`

@@ -7,4 +7,4 @@ and then `ECONNRESET`. A third had every byte, and got that error in place of it
 
 **Fix.** The dead VM's host says [what that VM's kernel was left with](../what-a-dead-vm-leaves.md). If it had a carrier, a partner's questions count only while the partner has one too, for up to 3 minutes.
 
-**Test.** `tests/bugs/fleet/exit_in_readers_pause_loses_tail.py`
+**Test.** `tests/bugs/crashes/exit_in_readers_pause_loses_tail.py`

@@ -7,4 +7,4 @@ and got 0.13 of 2 MB and then `ECONNRESET`.
 
 **Fix.** It has 1.1 s if the dead VM's host says that [bytes remain](../what-a-dead-vm-leaves.md). The error after a crash that leaves a carrier and such bytes takes that long too.
 
-**Test.** `tests/bugs/fleet/exit_in_readers_short_cut_loses_tail.py`
+**Test.** `tests/bugs/crashes/exit_in_readers_short_cut_loses_tail.py`

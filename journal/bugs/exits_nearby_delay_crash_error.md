@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** Once a socket has been claimed, only its own silence counts.
 
-**Test.** `tests/bugs/fleet/exits_nearby_delay_crash_error.py`
+**Test.** `tests/bugs/crashes/exits_nearby_delay_crash_error.py`

@@ -7,4 +7,4 @@ likely cause of the two kills, which were not repeated.
 
 **Fix.** One count of a VM makes 2,048 at most. Further connections get the reason that their own end gives.
 
-**Test.** `tests/bugs/operator/explaining_many_connections_holds_up_agent.py` counts the lookups.
+**Test.** `tests/bugs/monitoring/explaining_many_connections_holds_up_agent.py` counts the lookups.

@@ -8,4 +8,4 @@ it back. When the primary crashed later, connections to that address got no erro
 **Fix.** A claim resumes when the winner withdraws, and `vm add` is skipped only if the fleet has all of the VM's
 addresses as its own.
 
-**Test.** `tests/bugs/fleet/failback_hides_crash.py` shows it.
+**Test.** `tests/bugs/migration/failback_hides_crash.py` shows it.

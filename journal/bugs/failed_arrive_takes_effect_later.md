@@ -7,4 +7,4 @@ announced the VM with a process that had ended, and the paused VM's connections 
 
 **Fix.** The source [overrules it](call_off_after_targets_death_is_overruled.md) before any host applies it.
 
-**Test.** `tests/bugs/fleet/failed_arrive_takes_effect_later.py`
+**Test.** `tests/bugs/migration/failed_arrive_takes_effect_later.py`

@@ -7,4 +7,4 @@ off rings for good once the agent ran again.
 
 **Fix.** It drops such a departure, since its caller has taken it to have failed.
 
-**Test.** `tests/bugs/operator/failed_depart_takes_effect_later.py` shows it.
+**Test.** `tests/bugs/migration/failed_depart_takes_effect_later.py` shows it.

@@ -13,4 +13,4 @@ child. A process that is about to do without its guest, and shares the socket, g
 **What is left.** The connection is still reset if that process is the only holder, since its peer must hear of the loss. It is also reset if the
 process has the socket in an epoll set. The set would go on watching the real socket, so a wait there could hang.
 
-**Test.** `tests/bugs/record/failed_hand_back_resets_every_holder.py`.
+**Test.** `tests/bugs/hand_back/failed_hand_back_resets_every_holder.py`.

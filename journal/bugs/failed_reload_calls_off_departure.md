@@ -8,4 +8,4 @@ them afresh.
 
 **Fix.** A worker binds its addresses before it changes anything, and no setting removes a departed VM's row.
 
-**Test.** `tests/bugs/operator/failed_reload_calls_off_departure.py` shows it.
+**Test.** `tests/bugs/migration/failed_reload_calls_off_departure.py` shows it.

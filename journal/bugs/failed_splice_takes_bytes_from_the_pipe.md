@@ -10,4 +10,4 @@ bytes by TCP, and dropped them if that failed.
 
 **Fix.** Only the kernel's splice takes bytes from a pipe (../splice-goes-to-tcp.md).
 
-**Test.** `tests/bugs/record/failed_splice_takes_bytes_from_the_pipe.py`.
+**Test.** `tests/bugs/sockets/failed_splice_takes_bytes_from_the_pipe.py`.

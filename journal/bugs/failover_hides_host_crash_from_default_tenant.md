@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** Such a death counts by the address, as the silence itself does.
 
-**Test.** `tests/bugs/fleet/failover_hides_host_crash_from_default_tenant.py`
+**Test.** `tests/bugs/crashes/failover_hides_host_crash_from_default_tenant.py`

@@ -8,4 +8,4 @@ the report.
 
 **Fix.** [A socket is reset only when its own connection stays silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/failover_resets_new_owner.py` shows it.
+**Test.** `tests/bugs/crashes/failover_resets_new_owner.py` shows it.

@@ -11,4 +11,4 @@ tried. The writer then counted an unknown fate as safe after 50 naps.
 **Fix.** A fork ends the process's rings and saves their unread bytes first, and no child maps a channel. See [the
 design](../changing-hands.md). Saving sets reset-on-close with no agent, and an unknown fate is never counted as safe.
 
-**Test.** `tests/bugs/hands/false_eof_after_killed_reader_and_child.py`.
+**Test.** `tests/bugs/fork_and_exec/false_eof_after_killed_reader_and_child.py`.

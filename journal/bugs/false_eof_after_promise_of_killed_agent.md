@@ -10,4 +10,4 @@ read a clean EOF after lost bytes.
 **Fix.** The promise is gone. A seal waits up to a second, and a writer with no proof takes a FIN for a reset. See [the
 design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/false_eof_after_promise_of_killed_agent.py`.
+**Test.** `tests/bugs/sockets/false_eof_after_promise_of_killed_agent.py`.

@@ -11,5 +11,5 @@ guest guessed that there was none.
 **Fix.** The guess is gone: when the probe cannot tell, the guest reports the reset itself. A socket that was passed also no longer returns
 to rings.
 
-**Test.** `tests/bugs/hands/false_eof_on_rebuilt_shared_socket.py`. It now demands unread ring bytes at the pass, and no longer a return to
+**Test.** `tests/bugs/hand_back/false_eof_on_rebuilt_shared_socket.py`. It now demands unread ring bytes at the pass, and no longer a return to
 rings after it.

@@ -6,4 +6,4 @@ A model found it, by reading release 0.3.0. The server's read waited until the k
 
 **Fix.** They include the full sockets in it.
 
-**Test.** `tests/bugs/fleet/fast_open_handshake_hides_crash.py` shows it.
+**Test.** `tests/bugs/networks/fast_open_handshake_hides_crash.py` shows it.

@@ -8,4 +8,4 @@ gave no error.
 **Fix.** Discovery also waits while the fleet has a running VM at one of the addresses. A next run that starts later is the younger owner, and wins.
 Another tester found that a reload did the same, as in 0.3.0, so the namespaces that have crashed are now stored.
 
-**Test.** `tests/bugs/operator/fenced_discovered_vm_takes_its_address_back.py`
+**Test.** `tests/bugs/agent/fenced_discovered_vm_takes_its_address_back.py`

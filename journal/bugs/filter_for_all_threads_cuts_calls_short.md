@@ -9,4 +9,4 @@
 **Not fixed.** No one call finishes a half-done message and the messages after it, and a socket's timeout cannot be shortened for one call. The
 filter could wait for those calls, but they may never end. Letting the guest's own addresses through the filter would open the program's sandbox.
 
-**Test.** `tests/bugs/threads/filter_for_all_threads_cuts_calls_short.py` is expected to fail.
+**Test.** `tests/bugs/sandboxes/filter_for_all_threads_cuts_calls_short.py` is expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** The trial also makes the wake-ups and their waits with their real operations. A filter that allows only certain arguments already failed it.
 One that refuses only a range of descriptors still passes.
 
-**Test.** `tests/bugs/programs/filter_on_arguments_loses_wake_up.sh`
+**Test.** `tests/bugs/sandboxes/filter_on_arguments_loses_wake_up.sh`

@@ -10,4 +10,4 @@
 where the filter allows that. But the descriptor would then show in `/proc/self/fd` of every static program with a filter, since the listing is no longer
 edited. That fault would be far commoner, so it was not built.
 
-**Test.** `tests/bugs/programs/filtered_program_opens_its_replacement.sh` is expected to fail.
+**Test.** `tests/bugs/sandboxes/filtered_program_opens_its_replacement.sh` is expected to fail.

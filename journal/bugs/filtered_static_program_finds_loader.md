@@ -9,4 +9,4 @@ Executing that ended it with status 126.
 
 **Fix.** It knows `/proc/thread-self/exe` too. [A later fix](filtered_static_program_runs_loader.md) has `/proc/PID/exe`.
 
-**Test.** `tests/bugs/programs/filtered_static_program_finds_loader.sh`
+**Test.** `tests/bugs/sandboxes/filtered_static_program_finds_loader.sh`

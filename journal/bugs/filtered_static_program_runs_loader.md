@@ -9,4 +9,4 @@
 **Fix.** It [reads the filter](../standing-aside.md), and calls `getpid` if that is allowed. Otherwise it uses the id that it had when the filter went
 in.
 
-**Test.** `tests/bugs/programs/filtered_static_program_runs_loader.sh`
+**Test.** `tests/bugs/sandboxes/filtered_static_program_runs_loader.sh`

@@ -10,4 +10,4 @@ It took both from one `TCP_INFO`, but the kernel reads the state before it locks
 
 **Fix.** The state is read again after the counts.
 
-**Test.** `tests/bugs/record/fin_is_counted_as_an_answer.py`.
+**Test.** `tests/bugs/sockets/fin_is_counted_as_an_answer.py`.

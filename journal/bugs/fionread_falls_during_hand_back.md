@@ -13,4 +13,4 @@ that caused a hand-back. One answer was 500, though nothing had been read. No by
 **Fix.** If the guest's second count is lower than its first, `count_unread` asks the kernel again. That costs one `ioctl` more, only when a read or a hand-back
 has overlapped the call. It does not loop, since a busy reader could keep it going. So one call that overlaps both a read and then a hand-back can still count low.
 
-**Test.** `tests/bugs/record/fionread_falls_during_hand_back.py` races the two calls for up to 10 s.
+**Test.** `tests/bugs/hand_back/fionread_falls_during_hand_back.py` races the two calls for up to 10 s.

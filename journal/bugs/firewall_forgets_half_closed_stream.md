@@ -9,4 +9,4 @@ server's FIN was then dropped, and the client hung.
 
 **Fix.** A half-closed connection uses TCP, whose packets keep the entry. See [the journal of endings](../how-connections-end.md).
 
-**Test.** `tests/bugs/record/firewall_forgets_half_closed_stream.py`.
+**Test.** `tests/bugs/networks/firewall_forgets_half_closed_stream.py`.

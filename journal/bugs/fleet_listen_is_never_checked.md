@@ -9,4 +9,4 @@ reload took up an address that the host lacked. The agent could then send nothin
 
 **Fix.** `doctor` compares them, and tries the address. So does a reload that changes it.
 
-**Test.** `tests/bugs/operator/fleet_listen_is_never_checked.py`
+**Test.** `tests/bugs/agent/fleet_listen_is_never_checked.py`

@@ -6,4 +6,4 @@ A model found it, while checking that an agent starts before its address is ther
 
 **Fix.** It sets `IPV6_FREEBIND` there.
 
-**Test.** `tests/bugs/fleet/fleet_over_ipv6_does_not_start.py` shows it. Its addresses come up after the agents, and a host then crashes.
+**Test.** `tests/bugs/networks/fleet_over_ipv6_does_not_start.py` shows it. Its addresses come up after the agents, and a host then crashes.

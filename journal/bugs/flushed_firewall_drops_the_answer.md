@@ -1,15 +1,20 @@
-# A firewall that has lost its table drops an answer that spills
+# A firewall that had lost its table dropped an answer that spilled
 
-This bug is open.
+**Found by.** A model, as an independent tester. It was what was left of [an earlier fix](probe_comes_from_the_server.md).
 
-**Found by.** A model, as an independent tester. It is what is left of [an earlier fix](probe_comes_from_the_server.md).
-
-**How it shows.** A firewall's table is flushed while a connection is on rings. What the server then sends over TCP is dropped until the agent's next probe.
-A lost translation draws a reset for it.
+**How it showed.** A firewall's table was flushed while a connection was on rings. What the server then sent over TCP was dropped until the agent's next probe.
 
 **Cause.** The client's request went by ring, so the firewall could not pick the connection up again.
 
-**Why it stays.** The agent could listen for conntrack's events, but only in the tables that it knows of, and the kernel would then make an event for every
-connection that ends there. A probe before each of the server's writes over TCP would have every spill wait for the agent. A shorter `probe_seconds` shortens the stall.
+**Fix.** The agent keeps an entry of its own, from 127.0.0.1 port 0, in each table that tracks a connection on rings, and renews it twice a second. If it is gone, each connection
+behind that table is probed from the end that dialled. The first look finds no entry either, so a flush just after pairing needs no rule of its own.
 
-**Test.** `tests/bugs/record/flushed_firewall_drops_the_answer.py`, which is expected to fail.
+| Option | Why not |
+|---|---|
+| Listen for conntrack's events | The kernel would then make one for every connection that ends there |
+| Probe before each write over TCP | Every spill would wait for the agent |
+| Look up one of the connections' own entries | It goes when that connection does, and a new worker knows none |
+
+**What is left.** A lost translation draws a reset for what is sent in that half second, or in a new worker's first 5 s. A table that the agent cannot read, and entries that are deleted one by one, wait for the next probe as before.
+
+**Test.** `tests/bugs/networks/flushed_firewall_drops_the_answer.py`

@@ -9,4 +9,4 @@ in it.
 
 **Fix.** Nothing is lent. Every record has a stack of its own. See [the entry on spare stacks](../spare-stacks.md).
 
-**Test.** `tests/bugs/hands/fork_beside_spawn_crashes_childs_thread.py`
+**Test.** `tests/bugs/fork_and_exec/fork_beside_spawn_crashes_childs_thread.py`

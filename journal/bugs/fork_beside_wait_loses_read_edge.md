@@ -11,5 +11,5 @@ counted the arrival, and nothing listed it again.
 
 **Fix.** `has_buffered` looks for saved bytes again if the ring shows none. The socket has them before it empties the ring or leaves the slot.
 
-**Test.** `tests/bugs/threads/fork_beside_wait_loses_read_edge.py` stops both threads with ptrace. It does not show the fault on 0.3.0, which read
+**Test.** `tests/bugs/epoll/fork_beside_wait_loses_read_edge.py` stops both threads with ptrace. It does not show the fault on 0.3.0, which read
 the ring's count before the mark, and so had a gap of only a few instructions.

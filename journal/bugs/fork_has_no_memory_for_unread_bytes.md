@@ -8,4 +8,4 @@
 
 **Fix.** None, and the bug is open. Keeping room for the copy in advance would take as much from every program under such a limit.
 
-**Test.** `tests/bugs/threads/fork_has_no_memory_for_unread_bytes.py`.
+**Test.** `tests/bugs/fork_and_exec/fork_has_no_memory_for_unread_bytes.py`.

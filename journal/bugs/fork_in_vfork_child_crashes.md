@@ -8,4 +8,4 @@
 
 **Fix.** Such a fork counts as a change of hands for every connection, and each forked child forgets its parent's slots.
 
-**Test.** `tests/bugs/hands/fork_in_vfork_child_crashes.py`.
+**Test.** `tests/bugs/fork_and_exec/fork_in_vfork_child_crashes.py`.

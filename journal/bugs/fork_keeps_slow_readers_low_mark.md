@@ -12,7 +12,7 @@ The child's socket kept a mark of 131,072 bytes, under which a read or `poll` do
 **Fix.** It now holds `process_lock` from a last look at the ring until after its peek. A fork freezes the ring under that lock. A turn's holder must not wait for the lock,
 so the next upkeep tries again if it is taken.
 
-**What is left.** `grow_receive_buffer` is older and has the same gap, each time that a larger burst makes it grow the buffer. With the same hold-up it left a mark of 800,000 bytes.
-It is unchanged, since it does not first wait for the kernel's lock on the socket. A write that waits for a page could make it keep `process_lock` for that long.
+`grow_receive_buffer` had the same gap, each time that a larger burst made it grow the buffer. With the same hold-up it left a mark of 800,000 bytes. It now takes the lock too.
+It does nothing while a write is in the kernel, since one that waits for a page would make it keep `process_lock` for that long.
 
-**Test.** `tests/bugs/record/fork_keeps_slow_readers_low_mark.py` failed 3 of 3 runs without the fix, and passed 5 of 5 with it.
+**Test.** `tests/bugs/fork_and_exec/fork_keeps_slow_readers_low_mark.py` failed 3 of 3 runs without the fix, and passed 5 of 5 with it.

@@ -9,4 +9,4 @@ destroyed a page of the guest's.
 
 **Fix.** It is mapped over a page of the guest's own data, so it takes no new address.
 
-**Test.** `tests/bugs/suites/fork_maps_a_page_into_the_programs_hole.sh`.
+**Test.** `tests/bugs/fork_and_exec/fork_maps_a_page_into_the_programs_hole.sh`.

@@ -9,4 +9,4 @@
 **Fix.** A repeated request comes after 1 ms, and covers the whole channel. A call has one second of such waiting in all, after which [the last
 byte](../the-last-byte.md) guards the rest.
 
-**Test.** `tests/bugs/record/fork_stalls_on_many_unread_replies.py`
+**Test.** `tests/bugs/fork_and_exec/fork_stalls_on_many_unread_replies.py`

@@ -9,4 +9,4 @@
 **Fix.** Those under 2 KiB share pages, and a page goes with its last socket. Ten bytes now take 133. Where marks are refused each still has a page, since a
 fork may have to share it.
 
-**Test.** `tests/bugs/record/fork_takes_a_page_for_each_unread_socket.py`
+**Test.** `tests/bugs/memory/fork_takes_a_page_for_each_unread_socket.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A call whose patience is spent takes none.
 
-**Test.** `tests/bugs/record/fork_with_agent_away_waits_for_each_socket.py`
+**Test.** `tests/bugs/fork_and_exec/fork_with_agent_away_waits_for_each_socket.py`

@@ -11,4 +11,4 @@ A migration then turned a clean close into `ECONNRESET`, and the peer's `system(
 
 A child of musl's `fork` needed [a fix of its own](musl_child_of_thread_resets_clean_close.md).
 
-**Test.** `tests/bugs/hands/forked_main_thread_exit_resets_connection.py`.
+**Test.** `tests/bugs/fork_and_exec/forked_main_thread_exit_resets_connection.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The child counts its watches.
 
-**Test.** `tests/bugs/threads/forked_python_worker_hangs_in_recv.py`.
+**Test.** `tests/bugs/fork_and_exec/forked_python_worker_hangs_in_recv.py`.

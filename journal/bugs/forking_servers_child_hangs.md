@@ -10,4 +10,4 @@ among those waiters. Their end took it to -1, and the next socket's ring then op
 
 **Fix.** The child counts its watches.
 
-**Test.** `tests/bugs/threads/forking_servers_child_hangs.py`, and `SharedEpoll.ChildThatHasClosedAWatchedSocketHearsItsNextOnes`.
+**Test.** `tests/bugs/fork_and_exec/forking_servers_child_hangs.py`, and `SharedEpoll.ChildThatHasClosedAWatchedSocketHearsItsNextOnes`.

@@ -10,4 +10,4 @@ frozen.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/frozen_agent_hides_crash.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/frozen_agent_hides_crash.py` shows it, and is marked as open.

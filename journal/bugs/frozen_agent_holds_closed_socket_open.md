@@ -11,4 +11,4 @@ agent's queue, and so the socket stayed open. Release 0.3.0 did that only at pas
 **Fix.** A guest sends a socket only once the agent has answered a challenge on that connection. An agent that is stopped in the moment
 between the two still holds it.
 
-**Test.** `tests/bugs/hands/frozen_agent_holds_closed_socket_open.py`.
+**Test.** `tests/bugs/sockets/frozen_agent_holds_closed_socket_open.py`.

@@ -8,4 +8,4 @@
 
 **Fix and cost.** They are in [that entry](system_swallows_end_of_file_edge.md).
 
-**Test.** `tests/bugs/record/frozen_agent_swallows_end_of_file_edge.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.
+**Test.** `tests/bugs/epoll/frozen_agent_swallows_end_of_file_edge.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.

@@ -13,4 +13,4 @@ running.
 
 **Cost.** None.
 
-**Test.** `tests/bugs/fleet/full_disk_and_restart_drop_returned_vm.py`
+**Test.** `tests/bugs/migration/full_disk_and_restart_drop_returned_vm.py`

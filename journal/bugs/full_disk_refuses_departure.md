@@ -9,4 +9,4 @@ A model found it in a soak.
 **Fix.** A text that the disk refuses goes to [the spare copy](stalled_disk_forgets_departure.md), and the file's least padding is 32 KiB in
 place of 4. `depart` now fails only if /run is full too.
 
-**Test.** `tests/bugs/operator/full_disk_refuses_departure.py`
+**Test.** `tests/bugs/migration/full_disk_refuses_departure.py`

@@ -12,4 +12,4 @@ address to look for.
 off until the worker was ready was tried first. It was ready after 0.7 s, and was then killed as hung while a thousand
 threads copied them.
 
-**Test.** `tests/bugs/operator/full_host_worker_takes_long_to_return.py` shows it.
+**Test.** `tests/bugs/agent/full_host_worker_takes_long_to_return.py` shows it.

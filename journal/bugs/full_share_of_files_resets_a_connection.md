@@ -10,4 +10,4 @@ for it.
 **Fix.** Eight callers at a time are heard beyond the share. Each holds its place until its descriptors are closed, so a VM that blocks its closing
 thread gets no more than that.
 
-**Test.** `tests/bugs/guards/full_share_of_files_resets_a_connection.py`
+**Test.** `tests/bugs/isolation/full_share_of_files_resets_a_connection.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `tests/bugs/programs/generated_call_behind_zeros_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/generated_call_behind_zeros_skips_ring_bytes.sh`

@@ -9,4 +9,4 @@
 **Fix.** It goes through the gate, as do `getsockname`, `getsockopt`, `shutdown`, `FIONREAD` and the setting of options that the guest
 passes through.
 
-**Test.** `tests/bugs/hands/getpeername_fails_during_hand_back.py`.
+**Test.** `tests/bugs/hand_back/getpeername_fails_during_hand_back.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The answer comes from one function under the process's lock, which asks the kernel only once the program's values are back.
 
-**Test.** `tests/bugs/record/getsockopt_shows_nearwires_linger.py`.
+**Test.** `tests/bugs/sockets/getsockopt_shows_nearwires_linger.py`.

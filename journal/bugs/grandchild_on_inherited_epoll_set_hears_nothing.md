@@ -14,6 +14,6 @@ the set and lives on, so Erlang keeps its rings, and [one case](child_of_an_heir
 stays open. We also weighed a pipe that goes with the set, whose hang-up would tell that every heir has gone. Programs
 would see that descriptor, and could close it alone.
 
-**Test.** `tests/bugs/sockets/grandchild_on_inherited_epoll_set_hears_nothing.py`.
+**Test.** `tests/bugs/epoll/grandchild_on_inherited_epoll_set_hears_nothing.py`.
 It uses a connection that is made after the `exec`. A first version used an older one, and passed once a change
 to hand-overs kept that connection from the fault. The bug itself had not gone.

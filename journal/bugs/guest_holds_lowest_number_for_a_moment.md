@@ -10,4 +10,4 @@
 for each other. Doing so for all would hold the guest up behind every `open` that sleeps. Any library's thread has the same effect on a
 program.
 
-**Test.** `tests/bugs/threads/guest_holds_lowest_number_for_a_moment.py`.
+**Test.** `tests/bugs/descriptors/guest_holds_lowest_number_for_a_moment.py`.

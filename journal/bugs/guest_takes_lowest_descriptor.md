@@ -9,4 +9,4 @@
 **Fix.** The program's calls and the guest's take turns, and the guest moves off 0, 1 and 2 before its turn ends. Higher numbers can still
 be skipped. See [private descriptors](../private-descriptors.md).
 
-**Test.** `tests/bugs/threads/guest_takes_lowest_descriptor.py`, and `Descriptors.AStandardOneIsReopenedBesideAThreadThatOnlyTalks`.
+**Test.** `tests/bugs/descriptors/guest_takes_lowest_descriptor.py`, and `Descriptors.AStandardOneIsReopenedBesideAThreadThatOnlyTalks`.

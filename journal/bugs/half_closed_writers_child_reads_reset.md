@@ -13,5 +13,5 @@ child reads the reader's present state when the FIN comes. It cannot reach any o
 
 The error stays where a filter refuses `vmsplice`, and [after an `exec` or passing](half_closed_writers_heir_reads_reset.md). No byte is lost.
 
-**Test.** `tests/bugs/hands/half_closed_writers_child_reads_reset.py`. `test_a_half_closed_writers_child_gets_the_true_end` in
+**Test.** `tests/bugs/fork_and_exec/half_closed_writers_child_reads_reset.py`. `test_a_half_closed_writers_child_gets_the_true_end` in
 `tests/differential/test_absent_agent.py` checks that a death on unread bytes is still a reset.

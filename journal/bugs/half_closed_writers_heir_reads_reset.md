@@ -12,4 +12,4 @@ everything and closes without sending a byte. The new holder reads `ECONNRESET`.
 **Why it stays.** A wrapper could carry the pipe that a forked child gets. That would change what passes between releases, for an error that takes an absent
 agent and loses no byte, and it would do nothing for a program outside Nearwire. It was not built.
 
-**Test.** `tests/bugs/record/half_closed_writers_heir_reads_reset.py`, which is expected to fail.
+**Test.** `tests/bugs/fork_and_exec/half_closed_writers_heir_reads_reset.py`, which is expected to fail.

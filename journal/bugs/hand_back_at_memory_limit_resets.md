@@ -9,4 +9,4 @@
 **Fix.** The agent first reserves the memory with `SO_RESERVE_MEM`. If that is refused the socket is untouched, and a guest gets the bytes in a wrapper. Linux
 5.15 lacks that option, and keeps the fault.
 
-**Test.** `tests/bugs/record/hand_back_at_memory_limit_resets.py`
+**Test.** `tests/bugs/hand_back/hand_back_at_memory_limit_resets.py`

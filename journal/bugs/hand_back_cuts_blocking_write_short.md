@@ -9,4 +9,4 @@ No release had it.
 
 **Fix.** It is made within both. The like look before a second `connect` had the same fault.
 
-**Test.** `tests/bugs/hands/hand_back_cuts_blocking_write_short.py`.
+**Test.** `tests/bugs/hand_back/hand_back_cuts_blocking_write_short.py`.

@@ -9,4 +9,4 @@ non-blocking one gave `EISCONN` in place of 0.
 
 **Fix.** A socket with `TCP_SAVE_SYN` stays on TCP. The guest remembers an unconfirmed connect, and gives 0 for the first after a hand-back.
 
-**Test.** `tests/bugs/suites/hand_back_forgets_saved_syn_and_pending_connect.sh`.
+**Test.** `tests/bugs/hand_back/hand_back_forgets_saved_syn_and_pending_connect.sh`.

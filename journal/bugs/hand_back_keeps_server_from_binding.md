@@ -8,4 +8,4 @@
 
 **Fix.** It is now like the socket that it stands for.
 
-**Test.** `tests/bugs/record/hand_back_keeps_server_from_binding.py`.
+**Test.** `tests/bugs/hand_back/hand_back_keeps_server_from_binding.py`.

@@ -13,4 +13,4 @@ killed between those few calls.
 The first such socket had the wildcard address and no `SO_REUSEPORT`, and a tester showed that it kept a server's next worker from binding. It now
 has the address, the option and the owner of the socket that it stands for.
 
-**Test.** `tests/bugs/record/hand_back_loses_its_port.py` and `hand_back_keeps_server_from_binding.py`.
+**Test.** `tests/bugs/hand_back/hand_back_loses_its_port.py` and `hand_back_keeps_server_from_binding.py`.

@@ -9,4 +9,4 @@
 **Fix.** It passes on the kernel's report of room, unless the socket looks closed at that moment. The kernel raises a new edge after that,
 when the agent puts the buffer's size back.
 
-**Test.** `tests/bugs/hands/hand_back_loses_write_edge.py`.
+**Test.** `tests/bugs/hand_back/hand_back_loses_write_edge.py`.

@@ -8,4 +8,4 @@ A program passed a socket on, in a VM with two links that routed by source addre
 **Fix.** It is routed by the socket's source address, device, mark and user. The probe that keeps firewalls' state is the
 kernel's own, and was right.
 
-**Test.** `tests/bugs/fleet/hand_back_probe_takes_wrong_route_and_resets.py` shows it.
+**Test.** `tests/bugs/networks/hand_back_probe_takes_wrong_route_and_resets.py` shows it.

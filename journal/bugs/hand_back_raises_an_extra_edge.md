@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. Release 0.2.0 tried to hide the edge, with 150 lines that still failed in a busy set. The kernel cannot
 say whether bytes also came meanwhile, so dropping an edge risks a hang.
 
-**Test.** `tests/bugs/threads/hand_back_raises_an_extra_edge.py`.
+**Test.** `tests/bugs/hand_back/hand_back_raises_an_extra_edge.py`.

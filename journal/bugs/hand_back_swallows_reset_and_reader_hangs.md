@@ -11,4 +11,4 @@ came from the kernel, which sends it only in ESTABLISHED.
 **Fix.** The agent sends the keepalive itself, from a raw socket, in every state but closed (`probe_peer` in `src/agent/repair/repair.cpp`).
 The socket knows nothing of it, so it still owes the peer its window, and announces that with the first read.
 
-**Test.** `tests/bugs/hands/hand_back_swallows_reset_and_reader_hangs.py`
+**Test.** `tests/bugs/hand_back/hand_back_swallows_reset_and_reader_hangs.py`

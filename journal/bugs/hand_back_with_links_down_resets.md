@@ -9,4 +9,4 @@
 **Fix.** None was found. The agent could make a route only by changing the VM's network, as with a device of its own, which the
 VM's network manager would see. Repair mode can also append to the queue of a connected socket, but that moves its sequence number. The failure is visible and has no gap.
 
-**Test.** `tests/bugs/hands/hand_back_with_links_down_resets.py`. It is expected to fail.
+**Test.** `tests/bugs/hand_back/hand_back_with_links_down_resets.py`. It is expected to fail.

@@ -10,4 +10,4 @@ and a guest counted its time in that queue against its 5 s.
 **Fix.** For 5 s after a VM has lost such a segment, the agent waits only 5 ms for its next. A guest that a busy agent turns away keeps trying
 for a minute.
 
-**Test.** `tests/bugs/record/hand_backs_behind_firewall_time_out.py`.
+**Test.** `tests/bugs/networks/hand_backs_behind_firewall_time_out.py`.

@@ -10,4 +10,4 @@ the `exec` then failed.
 **Fix.** `exec` and `sendmsg` give `ENOMEM`, and `pidfd_getfd` gives `EBUSY`. The bytes stay where they are. A program that has no memory for the
 bytes in a wrapper gets an unconnected socket, and the other holders lose nothing.
 
-**Test.** `tests/bugs/record/hand_over_without_memory_resets.py`.
+**Test.** `tests/bugs/hand_back/hand_over_without_memory_resets.py`.

@@ -11,4 +11,4 @@ ran there.
 **Fix.** `guest::block` goes back to the program's stack for its `syscall`. Keeping the guest's handler was rejected, since it makes calls that
 the filter may kill for. Other threads are now also [got out of the guest](../standing-aside.md) before the signals are given back.
 
-**Test.** `tests/bugs/programs/handler_runs_on_spare_stack.sh`
+**Test.** `tests/bugs/signals/handler_runs_on_spare_stack.sh`

@@ -13,4 +13,4 @@ bits of those. A filter that refuses a call only for certain arguments, or with 
 `munlock` and the calls that save site lists may be refused too. We had missed that, and the test of the drop-in lost its rings under
 `systemd-nspawn`, which refuses `munlock`.
 
-**Test.** `tests/bugs/containers/hang_when_seccomp_refuses_shutdown.py`
+**Test.** `tests/bugs/sandboxes/hang_when_seccomp_refuses_shutdown.py`

@@ -9,4 +9,4 @@ end, without those that were unread in the ring.
 
 **Fix.** The child finds every socket by its cookie. It takes a descriptor for a set only if the kernel agrees.
 
-**Test.** `tests/bugs/record/heir_at_parents_epoll_number_misses_bytes.py`
+**Test.** `tests/bugs/epoll/heir_at_parents_epoll_number_misses_bytes.py`

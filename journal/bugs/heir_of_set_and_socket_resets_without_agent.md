@@ -12,4 +12,4 @@ connection is reset.
 **Why it stays.** Nothing tells a helper that ignores both from a successor that takes over the event loop. That one would wait for ever for a request
 that its client has sent. An error is the safer answer. `SOCK_CLOEXEC` or `EPOLL_CLOEXEC` avoids it.
 
-**Test.** `tests/bugs/record/heir_of_set_and_socket_resets_without_agent.py`, which is expected to fail.
+**Test.** `tests/bugs/epoll/heir_of_set_and_socket_resets_without_agent.py`, which is expected to fail.

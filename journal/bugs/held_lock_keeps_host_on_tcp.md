@@ -14,4 +14,4 @@ wait for the socket's own lock, so it runs on a thread that can be left behind, 
 BPF cannot give a socket's cookie or inode without the kernel's type information, and /proc/net/tcp has no cookies. Crash errors already [go
 round the lock](../round-a-stalled-call.md). They come up to 1 s later that way, which is within the 2 s.
 
-**Test.** `tests/bugs/debian/held_lock_keeps_host_on_tcp.py`
+**Test.** `tests/bugs/agent/held_lock_keeps_host_on_tcp.py`

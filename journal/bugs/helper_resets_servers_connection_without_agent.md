@@ -10,4 +10,4 @@ connection was reset, although the command did not get the socket.
 **Fix.** Such a failure now costs nothing unless the socket has changed hands. Its holders all have watches, and report and read the saved bytes. A program that has
 only the set misses that event, but could not have read the bytes. The call still waits 5 s for the agent.
 
-**Test.** `tests/bugs/record/helper_resets_servers_connection_without_agent.py`
+**Test.** `tests/bugs/passing/helper_resets_servers_connection_without_agent.py`

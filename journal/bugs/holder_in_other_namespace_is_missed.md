@@ -11,4 +11,4 @@ those ancestors' other children. Finding nobody counted as being alone.
 **Fix.** A socket that has gone through `exec`, been passed or been taken stays on TCP for good, in every holder, and the search is gone.
 See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/holder_in_other_namespace_is_missed.py`.
+**Test.** `tests/bugs/passing/holder_in_other_namespace_is_missed.py`.

@@ -11,4 +11,4 @@ socket.
 **Fix.** Each call on a socket that could be rebuilt goes through one gate, which looks at the socket's own marks and stamp, and not at the
 holder that asked. See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/holder_writes_during_orphaned_hand_back.py`.
+**Test.** `tests/bugs/hand_back/holder_writes_during_orphaned_hand_back.py`.

@@ -6,4 +6,4 @@ A model found it, as an independent tester. With a raised `fleet.partition_ms`, 
 
 **Fix.** Its address alone now says which records are a host's own.
 
-**Test.** `tests/bugs/fleet/host_back_on_another_port_hides_its_crash.py`
+**Test.** `tests/bugs/crashes/host_back_on_another_port_hides_its_crash.py`

@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** Two queries with no reply count as "cannot tell", so the address decides. That replaces a narrower rule for a host that fell silent.
 
-**Test.** `tests/bugs/fleet/host_that_stops_after_a_death_hangs_default_tenant.py`
+**Test.** `tests/bugs/crashes/host_that_stops_after_a_death_hangs_default_tenant.py`

@@ -7,4 +7,4 @@ translated and a direct connection had one source port.
 
 **Fix.** [Sequence numbers prove a pair](../proving-a-pair.md).
 
-**Test.** `tests/bugs/guards/host_vm_nat_crosses_connections.py` shows it.
+**Test.** `tests/bugs/networks/host_vm_nat_crosses_connections.py` shows it.

@@ -8,4 +8,4 @@
 
 **Fix.** The agent and the guest mark each shared mapping `MADV_NOHUGEPAGE`. The same run now takes 1 MiB. It costs one system call for each mapping.
 
-**Test.** `tests/bugs/debian/huge_pages_exceed_the_budget.py`
+**Test.** `tests/bugs/memory/huge_pages_exceed_the_budget.py`

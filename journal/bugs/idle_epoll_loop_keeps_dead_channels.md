@@ -11,6 +11,6 @@ path. The agent could then wake nobody.
 channel.
 ../the-cost-of-an-offer.md has what the shortcut had gained.
 
-**Test.** `tests/bugs/guards/idle_epoll_loop_keeps_dead_channels.py`.
+**Test.** `tests/bugs/memory/idle_epoll_loop_keeps_dead_channels.py`.
 The shortcut's own test in `tests/guest/test_offers.py`
 no longer asks that the bells leave the set. It still asks that the next connection uses rings.

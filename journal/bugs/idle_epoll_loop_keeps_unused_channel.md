@@ -24,4 +24,4 @@ its process has a channel. That cost was not measured.
 A program that sleeps in any other call keeps such a channel until it next wakes. Shared sets were
 [fixed later](idle_loop_on_shared_set_keeps_channel.md).
 
-**Test.** `tests/bugs/guards/idle_epoll_loop_keeps_unused_channel.py`.
+**Test.** `tests/bugs/memory/idle_epoll_loop_keeps_unused_channel.py`.

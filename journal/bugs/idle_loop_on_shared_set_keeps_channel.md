@@ -13,4 +13,4 @@ by a bell in the shared set, which the other process would take for an event of 
 
 The chaos run's epoll loops neither fork nor execute, so this cannot have been one of its leaks.
 
-**Test.** `tests/bugs/guards/idle_loop_on_shared_set_keeps_channel.py`.
+**Test.** `tests/bugs/memory/idle_loop_on_shared_set_keeps_channel.py`.

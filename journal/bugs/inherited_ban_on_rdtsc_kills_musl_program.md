@@ -9,4 +9,4 @@
 **Fix.** With no filter, it asks first. Under a filter that has been vouched for, it may not call `prctl` yet. So the clock now starts only as the
 calls are redirected, after the trial of the filter has asked.
 
-**Test.** `tests/bugs/threads/inherited_ban_on_rdtsc_kills_musl_program.py`
+**Test.** `tests/bugs/sandboxes/inherited_ban_on_rdtsc_kills_musl_program.py`

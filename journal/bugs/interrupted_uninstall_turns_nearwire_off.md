@@ -13,4 +13,4 @@ After a `SIGKILL` of `make uninstall` the mark stays until the next `make instal
 
 **Cost.** None.
 
-**Test.** `tests/bugs/operator/interrupted_uninstall_turns_nearwire_off.py`
+**Test.** `tests/bugs/upgrades/interrupted_uninstall_turns_nearwire_off.py`

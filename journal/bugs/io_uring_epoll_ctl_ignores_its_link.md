@@ -9,4 +9,4 @@
 **Fix.** It does so only if nothing but other changes comes before it in the batch, and the ring has never been asked to drain. That is how
 libuv uses them. Otherwise the kernel makes the change, and the process moves to TCP.
 
-**Test.** `tests/bugs/suites/io_uring_epoll_ctl_ignores_its_link.sh`
+**Test.** `tests/bugs/epoll/io_uring_epoll_ctl_ignores_its_link.sh`

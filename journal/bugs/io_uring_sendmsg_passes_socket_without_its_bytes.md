@@ -11,5 +11,5 @@ later ones and a clean end of file.
 process to TCP. So does `IORING_OP_MADVISE`, which had the same mistake: it could drop the patched page of libc, after which reads went
 round the rings.
 
-**Test.** `tests/bugs/programs/io_uring_sendmsg_passes_socket_without_its_bytes.sh`, and the scenes `dropped_code` and
+**Test.** `tests/bugs/passing/io_uring_sendmsg_passes_socket_without_its_bytes.sh`, and the scenes `dropped_code` and
 `other_message` in `tests/raw/uring.c`.

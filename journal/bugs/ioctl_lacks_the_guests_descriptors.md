@@ -9,4 +9,4 @@
 **Fix.** Room is made first. Where the guest's descriptors lie near the limit, an ioctl on any file but a TCP socket costs one `fcntl`,
 which asks whether the highest number is taken.
 
-**Test.** `tests/bugs/threads/ioctl_lacks_the_guests_descriptors.py`.
+**Test.** `tests/bugs/descriptors/ioctl_lacks_the_guests_descriptors.py`.

@@ -9,4 +9,4 @@ socket was in the set, the child's waits reported neither its bytes nor an error
 
 **Fix.** It takes only sockets that it watches or that the kernel lists in a changed set. A failure resets the connection, as it did before that fix.
 
-**Test.** `tests/bugs/record/joiner_without_agent_loses_sockets.py`.
+**Test.** `tests/bugs/epoll/joiner_without_agent_loses_sockets.py`.

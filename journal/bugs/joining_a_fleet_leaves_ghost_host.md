@@ -8,4 +8,4 @@ on like that.
 
 **Fix.** Such records get the present endpoint as they are loaded.
 
-**Test.** `tests/bugs/operator/joining_a_fleet_leaves_ghost_host.py` shows it.
+**Test.** `tests/bugs/agent/joining_a_fleet_leaves_ghost_host.py` shows it.

@@ -8,4 +8,4 @@
 
 **Fix.** The JVM's own `dlopen` of `libjimage.so` or `libjava.so` pulls it.
 
-**Test.** `tests/bugs/threads/jvm_of_a_plugin_stays_on_tcp.py`
+**Test.** `tests/bugs/fork_and_exec/jvm_of_a_plugin_stays_on_tcp.py`

@@ -15,4 +15,4 @@ those descriptors closed.
 
 Trusting the helper to close them would have been as short, but then a wrong guess could skip bytes.
 
-**Test.** `tests/bugs/threads/jvm_stays_on_tcp_after_one_command.py`.
+**Test.** `tests/bugs/fork_and_exec/jvm_stays_on_tcp_after_one_command.py`.

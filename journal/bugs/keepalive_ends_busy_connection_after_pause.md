@@ -9,4 +9,4 @@ and `TCP_USER_TIMEOUT`.
 
 **Fix.** The guest puts the keepalive timer back while the peer shows that it lives. See ../upkeep.md.
 
-**Test.** `tests/bugs/record/keepalive_ends_busy_connection_after_pause.py`.
+**Test.** `tests/bugs/sockets/keepalive_ends_busy_connection_after_pause.py`.

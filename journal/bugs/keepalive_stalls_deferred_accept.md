@@ -13,4 +13,5 @@ On Linux 6.15 or later, its request then waits until the server repeats its SYN,
 | Send a bare ACK, which ends the handshake | With SYN cookies, it would make a socket without the client's window scale |
 | Ask the peer's agent before the first keepalive | It delays a crash's error by some tenths of a second. It is the likeliest cure |
 
-**Test.** `tests/bugs/fleet/keepalive_stalls_deferred_accept.py` is expected to fail, though not on older kernels.
+**Test.** `tests/bugs/crashes/keepalive_stalls_deferred_accept.py` is expected to fail, though not on older kernels.
+Its first control only left the reload out, and showed the bug in 11 of 24 runs: within seconds of the death, the agent doubts such a connection anyway.

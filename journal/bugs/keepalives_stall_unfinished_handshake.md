@@ -10,4 +10,4 @@ Since Linux 6.15 that end accepts only the stamps of its SYNs, so it refuses the
 **Fix.** The server's agent says that a half-open end is present, and the keepalives stop. It costs one call to sock_diag for each missing socket that has carried no byte.
 [The first keepalive can still do it](keepalive_stalls_deferred_accept.md).
 
-**Test.** `tests/bugs/fleet/keepalives_stall_unfinished_handshake.py`
+**Test.** `tests/bugs/crashes/keepalives_stall_unfinished_handshake.py`

@@ -9,4 +9,4 @@ socket.
 
 **Fix.** None, and the bug is open. Attaching it at once would keep every program of some OpenSSL releases on TCP.
 
-**Test.** `tests/bugs/debian/kernel_tls_keys_fail_after_fin.py`.
+**Test.** `tests/bugs/sockets/kernel_tls_keys_fail_after_fin.py`.

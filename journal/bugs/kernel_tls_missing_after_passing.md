@@ -9,4 +9,4 @@ with `ENOPROTOOPT`.
 
 **Fix.** Passing attaches it when there is nothing to hand back too.
 
-**Test.** `tests/bugs/debian/kernel_tls_missing_after_passing.py`.
+**Test.** `tests/bugs/passing/kernel_tls_missing_after_passing.py`.

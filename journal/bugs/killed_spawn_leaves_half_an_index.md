@@ -8,4 +8,5 @@
 
 **Fix.** The index counts only once it is whole.
 
-**Test.** `tests/bugs/record/killed_spawn_leaves_half_an_index.py`. With the fix taken out it failed 3 times in 3.
+**Test.** `tests/bugs/fork_and_exec/killed_spawn_leaves_half_an_index.py`. With the fix taken out it failed 3 times in 3.
+The parent [now fills the index](../surviving-a-restore.md#sockets), and a child does so only after a restore. The test has the child believe in one.

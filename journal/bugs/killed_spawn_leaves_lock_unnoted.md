@@ -10,4 +10,4 @@ next reader, and raised no edge for its bytes.
 **Fix.** The instruction that takes a lock or a turn puts the child's tag in it. The child holds no count or reference, so its hold on a socket is one store.
 The parent wakes a waiter, sees a hand-back to its end, and keeps that socket on TCP.
 
-**Test.** `tests/bugs/record/killed_spawn_leaves_lock_unnoted.py`
+**Test.** `tests/bugs/fork_and_exec/killed_spawn_leaves_lock_unnoted.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It has one, and the parent ends it.
 
-**Test.** `tests/bugs/record/killed_spawn_leaves_set_locked.py`
+**Test.** `tests/bugs/epoll/killed_spawn_leaves_set_locked.py`

@@ -9,4 +9,4 @@ then looked like a forgery, which resets the listed socket.
 
 **Fix.** A socket leaves the channel's list first.
 
-**Test.** `tests/bugs/record/killed_spawn_leaves_stale_slot.py`. With the fix taken out it failed 3 times in 3.
+**Test.** `tests/bugs/fork_and_exec/killed_spawn_leaves_stale_slot.py`. With the fix taken out it failed 3 times in 3.

@@ -11,4 +11,4 @@ could show none: level-triggered, edge-triggered and sleeping waits all got thei
 
 **Cost.** One look at each socket after a spawn that has used one.
 
-**Test.** `tests/bugs/record/killed_spawn_loses_sockets_news.py`
+**Test.** `tests/bugs/fork_and_exec/killed_spawn_loses_sockets_news.py`

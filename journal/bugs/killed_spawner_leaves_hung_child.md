@@ -12,4 +12,4 @@ it had died just before. Taking the lock over would leave the child working on w
 
 That look missed [two kinds of end](spawned_child_misses_parents_end.md), and is now only the second choice.
 
-**Test.** `tests/bugs/record/killed_spawner_leaves_hung_child.py`
+**Test.** `tests/bugs/fork_and_exec/killed_spawner_leaves_hung_child.py`

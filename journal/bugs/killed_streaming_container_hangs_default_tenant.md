@@ -6,4 +6,4 @@ A model found it, as an independent tester. Release 0.3.0 gave default tenants n
 
 **Fix.** The dead VM's host is asked about every socket. One that it claims is asked whenever it falls silent, for as long as it lasts.
 
-**Test.** `tests/bugs/fleet/killed_streaming_container_hangs_default_tenant.py`
+**Test.** `tests/bugs/crashes/killed_streaming_container_hangs_default_tenant.py`

@@ -9,4 +9,4 @@ This bug is open. A model found it, as an independent tester. Release 0.3.0 has 
 **Why it stays.** More copies narrow the gap and do not close it, and each wakes a thread on a busy host. Marking mailboxes only after the copy would count those bytes twice after a death between the two.
 Mapping a file of the state folder would let a stalled or full disk stop or kill the worker, for the sake of a figure.
 
-**Test.** `tests/bugs/operator/killed_supervisor_loses_totals.py`, which is expected to fail.
+**Test.** `tests/bugs/monitoring/killed_supervisor_loses_totals.py`, which is expected to fail.

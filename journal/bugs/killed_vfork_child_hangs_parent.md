@@ -16,4 +16,4 @@ The last that was known not to be [is fixed](killed_spawn_loses_sockets_news.md)
 
 Doing the child's work in a helper process would cover them all, but the parent would then wake on the helper's stack and thread record.
 
-**Test.** `tests/bugs/record/killed_vfork_child_hangs_parent.py`, which kills a child after each of its 190 or so calls, and checks both streams each time.
+**Test.** `tests/bugs/fork_and_exec/killed_vfork_child_hangs_parent.py`, which kills a child after each of its 190 or so calls, and checks both streams each time.

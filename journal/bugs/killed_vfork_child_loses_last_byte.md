@@ -10,4 +10,4 @@ and [the parent hung](killed_vfork_child_hangs_parent.md).
 **Fix.** What the send needs is kept in the memory that the two share, and the parent finishes it. The kernel's count of bytes tells whether the child's
 own send took place.
 
-**Test.** `tests/bugs/record/killed_vfork_child_loses_last_byte.py`, which kills one child before the send and one after it.
+**Test.** `tests/bugs/fork_and_exec/killed_vfork_child_loses_last_byte.py`, which kills one child before the send and one after it.

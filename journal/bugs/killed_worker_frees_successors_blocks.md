@@ -11,4 +11,4 @@ header outside the hole it would have read zeros.
 **Fix.** The channel counts the calls that are freeing its pages, in the word that already says that a seal has begun. A successor adopts no such channel, so
 it is sealed and nothing more is granted in it. Its connections get a new one. Release 0.3.0 reads that word in the same way.
 
-**Test.** `tests/bugs/record/killed_worker_frees_successors_blocks.py`
+**Test.** `tests/bugs/memory/killed_worker_frees_successors_blocks.py`

@@ -10,4 +10,4 @@ It takes a VM whose programs outlive its crash. Its partners get no error until 
 **Fix.** None yet. The stored state would have to keep each dead VM until its thread has finished, and the next worker would have to spare a
 next run in the same namespace. A mistake there resets a living VM's connections, and there was no time to test it.
 
-**Test.** `tests/bugs/fleet/killed_worker_leaves_dead_sockets_answering.py`
+**Test.** `tests/bugs/crashes/killed_worker_leaves_dead_sockets_answering.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It leaves both out where the kernel has no IPv6. The agent is still told the VM's IPv6 address, which nothing can use.
 
-**Test.** `tests/bugs/debian/lab_needs_ipv6.py`.
+**Test.** `tests/bugs/networks/lab_needs_ipv6.py`.

@@ -9,4 +9,4 @@ asked the VM. The other nearly always came first, and had the registry remove th
 **Fix.** That timer is gone. The registry drops the row only after the fleet has its verdict, and the end of a departed
 VM's process or container can only make it missing. See [a VM's life](../a-vms-life.md).
 
-**Test.** `tests/bugs/fleet/late_arrive_resets_living_vm.py` shows it.
+**Test.** `tests/bugs/migration/late_arrive_resets_living_vm.py` shows it.

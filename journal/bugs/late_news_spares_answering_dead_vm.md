@@ -8,4 +8,4 @@ and the partner's writes succeeded for ever.
 **Fix.** The crashed VM's own host resets the sockets that it holds. [A socket is reset only when its own connection
 stays silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/late_news_spares_answering_dead_vm.py` shows it.
+**Test.** `tests/bugs/crashes/late_news_spares_answering_dead_vm.py` shows it.

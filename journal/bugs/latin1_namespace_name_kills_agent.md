@@ -7,6 +7,6 @@ worker die as it started.
 
 **Fix.** Such a name is refused before anything changes.
 
-**Test.** `tests/bugs/operator/latin1_namespace_name_kills_agent.py` shows it.
+**Test.** `tests/bugs/agent/latin1_namespace_name_kills_agent.py` shows it.
 
 While the script runs, that name is in the machine's list of mounts. Another test once failed as it read the list as UTF-8. The tests now accept any bytes there.

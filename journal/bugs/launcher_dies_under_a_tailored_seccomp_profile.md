@@ -8,4 +8,4 @@
 
 **Fix.** The container is left unchanged unless the profile allows all of those. A refusal with an error counts too. [The entry on entry points](../entry-points.md) has the rule.
 
-**Test.** `tests/bugs/containers/launcher_dies_under_a_tailored_seccomp_profile.py` and `tests/containers/test_entry_points.py`
+**Test.** `tests/bugs/sandboxes/launcher_dies_under_a_tailored_seccomp_profile.py` and `tests/containers/test_entry_points.py`

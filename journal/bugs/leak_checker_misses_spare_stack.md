@@ -8,4 +8,4 @@
 
 **Fix.** The entry pushes those five registers on the program's stack before it leaves it. That takes 40 bytes more there.
 
-**Test.** `tests/bugs/programs/leak_checker_misses_spare_stack.sh`
+**Test.** `tests/bugs/loader/leak_checker_misses_spare_stack.sh`

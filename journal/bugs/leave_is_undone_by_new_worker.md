@@ -8,4 +8,4 @@ next reload or crash of the worker.
 **Fix.** It is stored with the other adjustments, and `agent leave --undo` ends it. A VM that has departed keeps its
 row, so that it cannot come back as a present one.
 
-**Test.** `tests/bugs/operator/leave_is_undone_by_new_worker.py` shows it.
+**Test.** `tests/bugs/agent/leave_is_undone_by_new_worker.py` shows it.

@@ -12,4 +12,4 @@ the end, and the supervisor took the silent worker for hung, so a long step also
 
 With 30,000 addresses on one host the step still takes 3 s, most of it in rewriting the fleet's file.
 
-**Test.** `tests/bugs/operator/leave_on_a_full_host_deafens_agent.py`
+**Test.** `tests/bugs/agent/leave_on_a_full_host_deafens_agent.py`

@@ -9,4 +9,4 @@
 **Fix.** It now finds that instruction too, and such a program stays on TCP. Of 4,471 programs and libraries, with 6,177 occurrences of the two bytes,
 only CRIU has it. Saved lists have a new format number.
 
-**Test.** `tests/bugs/programs/legacy_call_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/legacy_call_skips_ring_bytes.sh`

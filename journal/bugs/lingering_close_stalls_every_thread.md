@@ -9,4 +9,4 @@
 **Fix.** It closes that after the lock. A close that waited for a short call to finish is still made under it, which needs the close to fall
 within that call's copy.
 
-**Test.** `tests/bugs/threads/lingering_close_stalls_every_thread.py`, and `Lingering.AtTheEndOfACallStallsNoOtherThread`.
+**Test.** `tests/bugs/descriptors/lingering_close_stalls_every_thread.py`, and `Lingering.AtTheEndOfACallStallsNoOtherThread`.

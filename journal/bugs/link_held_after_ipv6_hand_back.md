@@ -11,4 +11,4 @@ header, the kernel makes a private route that holds the link.
 **Fix.** The kernel now makes the header, on a transparent raw socket that is bound to the peer's address. Routing the packet by `::1` also
 freed the link, but never reached a socket that is bound to a device.
 
-**Test.** `tests/bugs/load/link_held_after_ipv6_hand_back.py`.
+**Test.** `tests/bugs/hand_back/link_held_after_ipv6_hand_back.py`.

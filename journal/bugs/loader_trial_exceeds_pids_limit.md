@@ -10,4 +10,4 @@
 that program runs on TCP. Its children share the caller's memory, so a large parent is not copied. Under a seccomp filter they do not, since
 before Linux 5.16 a killed child would take all sharers with it. Trials can still overlap where a parent uses `fork`.
 
-**Test.** `tests/bugs/debian/loader_trial_exceeds_pids_limit.py`
+**Test.** `tests/bugs/loader/loader_trial_exceeds_pids_limit.py`

@@ -10,4 +10,4 @@ that its relatives took themselves to be alone.
 **Fix.** The guest ends each of the program's locks on a socket below that offset, and shows such a lock as reaching the end
 (`src/guest/socket/locks.cpp`).
 
-**Test.** `tests/bugs/hands/lockf_on_socket_hangs.py`.
+**Test.** `tests/bugs/passing/lockf_on_socket_hangs.py`.

@@ -12,4 +12,4 @@ Each byte moves only twice, so one of any three looks finds a byte that was unre
 
 **What is left.** By the code, a poll that meets a move in each of three looks can return the other ready descriptors without the socket that moved last. The next wait reports it.
 
-**Test.** `tests/bugs/threads/long_poll_waits_for_every_hand_back.py` failed in 11 of 11 runs before the fix, and passed 20 in a row with it.
+**Test.** `tests/bugs/hand_back/long_poll_waits_for_every_hand_back.py` failed in 11 of 11 runs before the fix, and passed 20 in a row with it.

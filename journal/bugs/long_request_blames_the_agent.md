@@ -6,4 +6,4 @@ A model saw it, as an independent tester. `agent tcp` with thousands of names sa
 
 **Fix.** The command checks the length, and names the limit.
 
-**Test.** `tests/bugs/operator/long_request_blames_the_agent.py`
+**Test.** `tests/bugs/agent/long_request_blames_the_agent.py`

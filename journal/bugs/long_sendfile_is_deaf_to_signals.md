@@ -13,4 +13,4 @@ hundreds of megabytes more. Another thread's `ioctl(FIONBIO)` on the socket wait
 **Fix.** Both loops end a `sendfile` or a `splice` that has moved 64 KiB once a signal is held. That costs no system call. `fill_ring` still keeps the turn,
 so another thread's `ioctl(FIONBIO)` waits for as long as the reader keeps up. Giving the turn away there would change how threads' calls interleave.
 
-**Test.** `tests/bugs/record/long_sendfile_is_deaf_to_signals.py` showed the bug in 20 of 20 runs, but needs a reader that keeps up.
+**Test.** `tests/bugs/signals/long_sendfile_is_deaf_to_signals.py` showed the bug in 20 of 20 runs, but needs a reader that keeps up.

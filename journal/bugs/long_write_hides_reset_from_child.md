@@ -11,5 +11,5 @@ can still arrive between that look and the step, and no send leaves the error al
 mark, and leaves the error that it takes in another. A holder that reads 0 looks for both. One outside Nearwire cannot, and gets
 [another error](write_under_way_hides_reset_from_outside_reader.md). A read with `MSG_WAITALL` makes no step on an empty queue.
 
-**Test.** `tests/bugs/record/long_write_hides_reset_from_child.py`, and the differential cases `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier`
+**Test.** `tests/bugs/fork_and_exec/long_write_hides_reset_from_child.py`, and the differential cases `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier`
 and `StoppedWrite.LeavesAResetToAChildForkedEarlier`.

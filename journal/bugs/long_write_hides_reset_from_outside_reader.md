@@ -11,4 +11,4 @@ socket's error, which one call of the kernel's leaves.
 **Fix.** A write asks how many saved bytes any holder has left. With none, it is the program's own call. [A write that is already under
 way](write_under_way_hides_reset_from_outside_reader.md) has its own entry.
 
-**Test.** `tests/bugs/threads/long_write_hides_reset_from_outside_reader.py`.
+**Test.** `tests/bugs/passing/long_write_hides_reset_from_outside_reader.py`.

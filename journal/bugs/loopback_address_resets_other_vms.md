@@ -7,4 +7,4 @@ crash reset the loopback connections inside other VMs.
 
 **Fix.** Loopback addresses are accepted and left out, so that commands and rows which have them still work.
 
-**Test.** `tests/bugs/operator/loopback_address_resets_other_vms.py` shows it.
+**Test.** `tests/bugs/crashes/loopback_address_resets_other_vms.py` shows it.

@@ -11,5 +11,5 @@ had no keepalive. Plain TCP does the same.
 **Fix.** Half a second after an arrival, [the peers' agents are asked](../asking-the-peers-agent.md) about each silent connection. Only one
 whose other end is gone gets a keepalive, which draws the reset again. A peer outside the fleet cannot be asked, and there it stays as on plain TCP.
 
-**Test.** `tests/bugs/load/lost_reset_hangs_reader.py` shows it.
+**Test.** `tests/bugs/crashes/lost_reset_hangs_reader.py` shows it.
 [Another script](lost_reset_behind_firewall_hangs_reader.md) has a firewall, and is open.

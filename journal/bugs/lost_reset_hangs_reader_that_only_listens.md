@@ -8,4 +8,4 @@ would draw a reset.
 **Fix.** It is asked about, and says what it is. The peer's agent answers that it cannot tell only if its VM has ever sent a
 cookie.
 
-**Test.** `tests/bugs/fleet/lost_reset_hangs_reader_that_only_listens.py` shows it.
+**Test.** `tests/bugs/crashes/lost_reset_hangs_reader_that_only_listens.py` shows it.

@@ -7,7 +7,7 @@ it again, `status`, `agent drain` and `agent reload` said that no agent was runn
 
 **Fix.** An agent also counts as running if its socket takes a connection.
 
-**Test.** `tests/bugs/operator/lost_state_folder_hides_running_agent.py` shows it.
+**Test.** `tests/bugs/agent/lost_state_folder_hides_running_agent.py` shows it.
 
 The script's set-up once failed, when the agent renamed a draft under its `rmtree`. It now goes on until the old folder is gone. Three scripts that back up a running agent's folder
 could fail in the same way, and now repeat a backup that has failed.

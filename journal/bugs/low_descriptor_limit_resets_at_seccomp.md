@@ -9,4 +9,4 @@
 
 **Fix.** The process leaves its rings and hands its unread bytes back before it lowers that limit below 4.
 
-**Test.** `tests/bugs/hands/low_descriptor_limit_resets_at_seccomp.py`.
+**Test.** `tests/bugs/sandboxes/low_descriptor_limit_resets_at_seccomp.py`.

@@ -8,5 +8,5 @@
 
 **Fix.** `has_jump` first asks `msync` whether the pages are mapped at all.
 
-**Test.** `tests/bugs/programs/madvise_leaves_old_data_after_dlclose.sh`. As the tester wrote it, it showed only where the kernel happened
+**Test.** `tests/bugs/loader/madvise_leaves_old_data_after_dlclose.sh`. As the tester wrote it, it showed only where the kernel happened
 to reuse the addresses. It now also maps each of the library's former pages alone, and so always fails on 0.3.0.

@@ -35,5 +35,5 @@ and whichever thread maps or unmaps it then stops the whole process.
 
 What is left is a process for each pair of VMs, which would hold all of their channels. That is a new agent, and too large a risk for this release.
 
-**Test.** `tests/bugs/guards/mailbox_hole_stalls_agent.py`, which is marked as open. Its Hello has the present version, and it checks that the agent
+**Test.** `tests/bugs/isolation/mailbox_hole_stalls_agent.py`, which is marked as open. Its Hello has the present version, and it checks that the agent
 accepted it.

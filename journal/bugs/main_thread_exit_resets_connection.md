@@ -12,5 +12,5 @@ that its bytes were safe.
 but Debian 12's kernel cannot. A forked child of another thread was
 [missed at first](forked_main_thread_exit_resets_connection.md).
 
-**Test.** `tests/bugs/hands/main_thread_exit_resets_connection.py`. It demands rings only in its control now, and judges the same bytes and
+**Test.** `tests/bugs/fork_and_exec/main_thread_exit_resets_connection.py`. It demands rings only in its control now, and judges the same bytes and
 ends.

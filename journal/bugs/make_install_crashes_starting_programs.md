@@ -7,4 +7,4 @@ SIGBUS or SIGSEGV.
 
 **Fix.** CMake installs to a temporary folder, and `packaging/put-in-place` renames each file into its place.
 
-**Test.** `tests/bugs/operator/make_install_crashes_starting_programs.py` shows it.
+**Test.** `tests/bugs/upgrades/make_install_crashes_starting_programs.py` shows it.

@@ -10,4 +10,4 @@ the `exec`.
 **Fix.** It raises its soft limit for that time, and so does an `exec` that puts wrappers in place. Under a lowered hard limit the next program still gets an
 error for unread bytes, and a socket with none now stays on TCP.
 
-**Test.** `tests/bugs/record/many_connections_are_spoilt_at_upgrade.py`
+**Test.** `tests/bugs/upgrades/many_connections_are_spoilt_at_upgrade.py`

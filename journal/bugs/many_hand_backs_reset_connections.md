@@ -9,4 +9,4 @@ most of them.
 
 **Fix.** Each hand-back that ends renews the patience.
 
-**Test.** `tests/bugs/hands/many_hand_backs_reset_connections.py`.
+**Test.** `tests/bugs/hand_back/many_hand_backs_reset_connections.py`.

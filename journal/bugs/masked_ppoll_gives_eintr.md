@@ -10,4 +10,4 @@ whatever the call's mask.
 **Fix.** If the call's mask blocks every held signal, the guest sleeps all the same, and delivers them afterwards.
 `epoll_pwait` had the same fault, and shares the fix.
 
-**Test.** `tests/bugs/sockets/masked_ppoll_gives_eintr.py`.
+**Test.** `tests/bugs/epoll/masked_ppoll_gives_eintr.py`.

@@ -7,4 +7,4 @@ error.
 
 **Fix.** Translations of the source are read too.
 
-**Test.** `tests/bugs/fleet/masquerade_hides_client_crash.py` shows it.
+**Test.** `tests/bugs/networks/masquerade_hides_client_crash.py` shows it.

@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](departed_partner_
 
 **Fix.** They count only against a VM that has vanished in a migration.
 
-**Test.** `tests/bugs/fleet/migrating_reader_loses_clean_exits_tail.py`
+**Test.** `tests/bugs/migration/migrating_reader_loses_clean_exits_tail.py`

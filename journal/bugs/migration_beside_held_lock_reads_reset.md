@@ -12,4 +12,4 @@ reader then reads everything, and closes without a new byte. The writer reads `E
 **Why it stays.** [The last byte](../the-last-byte.md) cannot be taken once the memory may be parted. A departure that waited for the reader would let one VM
 keep another from leaving. No byte is lost.
 
-**Test.** `tests/bugs/record/migration_beside_held_lock_reads_reset.py`, which is expected to fail.
+**Test.** `tests/bugs/migration/migration_beside_held_lock_reads_reset.py`, which is expected to fail.

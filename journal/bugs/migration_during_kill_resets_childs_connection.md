@@ -10,4 +10,4 @@
 **Fix.** A fork ends the process's rings and saves their unread bytes first, and no child maps a channel. See [the
 design](../changing-hands.md). The parent has then told the writer that its bytes are safe, before the child exists.
 
-**Test.** `tests/bugs/hands/migration_during_kill_resets_childs_connection.py`.
+**Test.** `tests/bugs/migration/migration_during_kill_resets_childs_connection.py`.

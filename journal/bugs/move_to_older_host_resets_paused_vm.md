@@ -9,4 +9,6 @@ next owner after a missing VM, whose connections must answer within 1.1 s.
 **Fix.** A plain number that follows a missing VM's hashed or chosen one proves no death. The connections are only
 challenged, as in 0.3.0.
 
-**Test.** `tests/bugs/fleet/move_to_older_host_resets_paused_vm.py` shows it.
+**Test.** `tests/bugs/upgrades/move_to_older_host_resets_paused_vm.py` shows it.
+
+The script now makes the same steps with 0.4.0.

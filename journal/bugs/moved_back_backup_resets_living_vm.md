@@ -14,4 +14,4 @@ pass for the original.
 
 **Cost.** None.
 
-**Test.** `tests/bugs/fleet/moved_back_backup_resets_living_vm.py`
+**Test.** `tests/bugs/agent/moved_back_backup_resets_living_vm.py`

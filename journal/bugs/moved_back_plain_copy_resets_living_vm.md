@@ -7,7 +7,6 @@ reading, a file system's snapshot does the same, and so does any copy on a file 
 
 **Cause.** Such a `fleet.pulse` has the times of one that the agent wrote last.
 
-**Fix.** None yet. A snapshot cannot be told from the original by anything in the folder, so the pulse needs a second copy outside it.
-Restore with `cp`, not `mv`, or start with an empty folder and add the VMs again.
+**Fix.** The pulse is in [the store](../one-store.md), of which a copy of the state folder has only a link.
 
-**Test.** `tests/bugs/fleet/moved_back_plain_copy_resets_living_vm.py`
+**Test.** `tests/bugs/agent/moved_back_plain_copy_resets_living_vm.py`

@@ -12,4 +12,4 @@ reader is just moving out of the subflow. If the agent goes meanwhile, the kerne
 An `MP_FASTCLOSE` in the peer's name would give `ECONNRESET` after the last byte, with no waiting. It needs the socket's key,
 which the kernel shows to nobody.
 
-**Test.** `tests/bugs/fleet/mptcp_drops_unread_bytes.py` shows it.
+**Test.** `tests/bugs/networks/mptcp_drops_unread_bytes.py` shows it.

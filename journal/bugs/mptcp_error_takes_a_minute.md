@@ -8,4 +8,4 @@ A model found it, as an independent tester of release 0.3.0. It then got ENOTCON
 blocked call then gets EPIPE, and later reads ENOTCONN. That drops unread bytes, so
 [it waits until they are read](mptcp_drops_unread_bytes.md).
 
-**Test.** `tests/bugs/fleet/mptcp_error_takes_a_minute.py` shows it.
+**Test.** `tests/bugs/networks/mptcp_error_takes_a_minute.py` shows it.

@@ -10,4 +10,4 @@ into `ECONNRESET`.
 **Fix.** The guest now watches it. At first the entry took that exit on a stack of the guest's own. It now ends a musl thread at the `munmap`
 of its stack, which covers the library's thread storage too.
 
-**Test.** `tests/bugs/hands/musl_child_of_thread_resets_clean_close.py`.
+**Test.** `tests/bugs/fork_and_exec/musl_child_of_thread_resets_clean_close.py`.

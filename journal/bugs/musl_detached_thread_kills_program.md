@@ -8,4 +8,4 @@
 
 **Fix.** The `munmap` of that one routine is redirected in place of its `exit`. That also gives a main thread a stack for its last work in the guest.
 
-**Test.** `tests/bugs/threads/musl_detached_thread_kills_program.py`
+**Test.** `tests/bugs/fork_and_exec/musl_detached_thread_kills_program.py`

@@ -10,5 +10,5 @@ the same fault.
 **Fix.** The guest notes the sign when the option is set, and an accepted socket takes that from its listener. A
 negative timeout that another process sets on a shared socket is still unseen.
 
-**Test.** `tests/bugs/sockets/negative-timeout-waits-for-ever.py`. Also
+**Test.** `tests/bugs/epoll/negative-timeout-waits-for-ever.py`. Also
 `Reading.ANegativeTimeoutMeansNoWaitUntilItIsChanged`.

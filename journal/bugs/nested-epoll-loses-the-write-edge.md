@@ -9,4 +9,4 @@ another.
 
 **Fix.** The hold is deleted (../no-hold.md), so every `EAGAIN` and every edge after one is the kernel's own.
 
-**Test.** `tests/bugs/sockets/nested-epoll-loses-the-write-edge.py`.
+**Test.** `tests/bugs/epoll/nested-epoll-loses-the-write-edge.py`.

@@ -7,4 +7,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 **Fix.** It says that it cannot tell if a VM that died lately had forwarded a packet, had been sent one for an address that it lacked, or had aborted a connection.
 So it does if it has listed none in the last 10 s. A socket to that VM's own address is then asked, and [a twin](twins_silent_host_resets_paused_outsider.md) can again stand in for it.
 
-**Test.** `tests/bugs/fleet/nested_containers_crash_gives_default_tenant_no_error.py`
+**Test.** `tests/bugs/crashes/nested_containers_crash_gives_default_tenant_no_error.py`

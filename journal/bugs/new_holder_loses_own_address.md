@@ -14,4 +14,4 @@ carried it too, but a program outside Nearwire would then get a Unix socket for 
 **What is left.** The wildcard still goes to code outside Nearwire, to a holder that had the socket before another process reset it, and
 to a new holder where a security module refuses marks.
 
-**Test.** `tests/bugs/hands/new_holder_loses_own_address.py`, for `exec` and for passing.
+**Test.** `tests/bugs/passing/new_holder_loses_own_address.py`, for `exec` and for passing.

@@ -13,4 +13,4 @@ Such probes made [a race with hand-backs](probe_interrupts_hand_back.md) likelie
 
 Sending its first request over TCP would need no agent, but idle connections are brought back to rings in order to avoid just that.
 
-**Test.** `tests/bugs/record/new_hosts_firewall_drops_the_answer.py`
+**Test.** `tests/bugs/networks/new_hosts_firewall_drops_the_answer.py`

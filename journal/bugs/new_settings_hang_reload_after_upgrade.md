@@ -9,4 +9,4 @@ without limit.
 **Fix.** The worker passes the settings to its successor and ends by itself. The command waits 20 s at most. See
 [reloads](../reloads.md).
 
-**Test.** `tests/bugs/operator/new_settings_hang_reload_after_upgrade.py` shows it.
+**Test.** `tests/bugs/upgrades/new_settings_hang_reload_after_upgrade.py` shows it.

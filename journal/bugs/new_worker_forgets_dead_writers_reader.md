@@ -8,4 +8,4 @@ owner's firewall dropped that. Challenges also stopped after three minutes.
 **Fix.** A socket that answers no challenge is put to [the peer's agent](../asking-the-peers-agent.md), which finds its other
 end gone. Challenges and queries now go on for as long as the doubt does, in the end once a minute and twice a minute.
 
-**Test.** `tests/bugs/fleet/new_worker_forgets_dead_writers_reader.py` shows it.
+**Test.** `tests/bugs/crashes/new_worker_forgets_dead_writers_reader.py` shows it.

@@ -18,4 +18,4 @@ A later try used inotify, which reports the end of a memfd with no mapping and n
 bytes, the reader read them and unmapped the channel. Its 28 KiB were still there 10 s later, and went at the idle writer's next call. So a claim that lasts as long as
 the pages would be held by idle programs, and the agent could not free it as it frees other pools. Keeping the mapping is possible after a drain or for a dead writer, but leaves out departures, which are the common case.
 
-**Test.** `tests/bugs/record/new_worker_forgets_ended_channels.py`, which is expected to fail.
+**Test.** `tests/bugs/memory/new_worker_forgets_ended_channels.py`, which is expected to fail.

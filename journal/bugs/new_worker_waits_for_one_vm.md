@@ -9,4 +9,4 @@ without an agent for 3 s after a worker's death.
 its own departure waits. Recovering while the loop runs was rejected, because `drain` and every departure would still
 have to wait for the looks.
 
-**Test.** `tests/bugs/guards/new_worker_waits_for_one_vm.py` shows it.
+**Test.** `tests/bugs/isolation/new_worker_waits_for_one_vm.py` shows it.

@@ -10,4 +10,4 @@ Another thread's non-blocking read of that socket returned after 4.5 s. A comman
 **Fix.** None, and the bug is open. The turns could be taken for each attempt, once an agent has answered. The bytes to hand back could then change between attempts,
 and there was no time to test that against kills of the agent and of the holders.
 
-**Test.** `tests/bugs/record/nonblocking_read_sleeps_in_hand_back.py` showed it in 15 of 15 runs.
+**Test.** `tests/bugs/hand_back/nonblocking_read_sleeps_in_hand_back.py` showed it in 15 of 15 runs.

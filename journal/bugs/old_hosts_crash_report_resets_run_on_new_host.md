@@ -9,4 +9,4 @@ A model found it, as an independent tester of an earlier fix.
 
 **Fix.** It does nothing if any of the VM's addresses has a record that is not a death.
 
-**Test.** `tests/bugs/fleet/old_hosts_crash_report_resets_run_on_new_host.py`
+**Test.** `tests/bugs/migration/old_hosts_crash_report_resets_run_on_new_host.py`

@@ -10,4 +10,4 @@ connection next went quiet, it got `ETIMEDOUT`.
 **Fix.** An upkeep that finds traffic and an unanswered probe seals the rings. The next messages go over TCP, and the connection is offered again.
 That needs no agent, and serves an end that only reads. It costs a socket with keepalive one more system call, four times in each idle period.
 
-**Test.** `tests/bugs/record/old_lost_probe_ends_quiet_connection.py`.
+**Test.** `tests/bugs/networks/old_lost_probe_ends_quiet_connection.py`.

@@ -13,4 +13,4 @@ bind to glibc itself. All versions of the other exports behave alike.
 We first exported `timer_create@GLIBC_2.34` too, and an older check then read the library as needing glibc 2.34. Without it, a program that is
 linked against that version, and makes a `SIGEV_THREAD` timer before any other thread or socket, stays on TCP.
 
-**Test.** `tests/bugs/programs/old_symbol_versions_get_new_functions.sh`
+**Test.** `tests/bugs/loader/old_symbol_versions_get_new_functions.sh`

@@ -11,5 +11,5 @@ The close dropped the watch before the kernel dropped the registration.
 **Fix.** The guest removes such a registration before the close. It does not if another process uses the set, or if this
 one has only inherited it, since the other may arm it again.
 
-**Test.** `tests/bugs/sockets/oneshot-fires-again-at-close.py`.
+**Test.** `tests/bugs/epoll/oneshot-fires-again-at-close.py`.
 `Epoll.AFiredOneShotStaysSilentWhileAChildHoldsTheSocket` has the second case.

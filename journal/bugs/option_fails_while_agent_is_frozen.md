@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. The guest would have to imitate each such option over its saved bytes, and its imitations were a
 source of wrong answers.
 
-**Test.** `tests/bugs/record/option_fails_while_agent_is_frozen.py`.
+**Test.** `tests/bugs/sockets/option_fails_while_agent_is_frozen.py`.

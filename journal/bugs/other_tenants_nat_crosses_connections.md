@@ -8,4 +8,4 @@ proof.
 
 **Fix.** [Sequence numbers prove a pair](../proving-a-pair.md).
 
-**Test.** `tests/bugs/guards/other_tenants_nat_crosses_connections.py` shows it.
+**Test.** `tests/bugs/isolation/other_tenants_nat_crosses_connections.py` shows it.

@@ -9,4 +9,4 @@ victim's libc was then patched by that list.
 
 **Fix.** Loading checks the folder as saving does, and opens the list inside it without following a link.
 
-**Test.** `tests/bugs/guards/other_users_site_list_is_trusted.py`
+**Test.** `tests/bugs/isolation/other_users_site_list_is_trusted.py`

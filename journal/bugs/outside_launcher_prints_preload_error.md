@@ -15,4 +15,4 @@ only with a new `NEARWIRE_SECCOMP_TRIAL=yes`, without which its descendants stay
 needs `nearwire run` behind it. `filter_on_arguments_loses_wake_up.sh` did that, and its launcher now sets the variable itself. Reading the filter, to learn
 whether the next program may be examined, would have kept that chain. But the library does not see every later filter, which could kill it for the look.
 
-**Test.** `tests/bugs/programs/outside_launcher_prints_preload_error.sh`. [One case](unseen_exec_passes_preload_to_launcher.md) remains.
+**Test.** `tests/bugs/loader/outside_launcher_prints_preload_error.sh`. [One case](unseen_exec_passes_preload_to_launcher.md) remains.

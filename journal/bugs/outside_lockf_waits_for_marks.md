@@ -15,4 +15,4 @@ hands cannot count its holders. Without it an idle holder would read its copy ag
 Each holder of a copy also has a mark of its own, so the last could seem able to clean up. But a newborn child and a wrapper in a queue have the bytes and no such mark,
 and they would read them twice.
 
-**Test.** `tests/bugs/record/outside_lockf_waits_for_marks.py`, which is expected to fail.
+**Test.** `tests/bugs/passing/outside_lockf_waits_for_marks.py`, which is expected to fail.

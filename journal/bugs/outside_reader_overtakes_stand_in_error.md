@@ -26,4 +26,8 @@ copied a byte, whatever its flags, and `splice`, `sendmmsg` and io_uring end in 
 | End the write short | Programs count on a blocking write being whole, and [lose bytes](hand_back_cuts_blocking_write_short.md) |
 | A socket filter that drops resets during a step | It replaces the program's own, a killed writer leaves it there, and it stops no timeout |
 
-**Test.** `tests/bugs/threads/outside_reader_overtakes_stand_in_error.py`, which is expected to fail.
+**What plain TCP does.** A reset met a writer 100 times in each way. After a `sendall`, a second holder read an end of file every time. After a single
+`send` that returned short, it read the error every time. So no reader can count on the error, since the writer's next call takes it. The difference that is left needs
+a writer that ignores a short count, and is a matter of compatibility: the writer has had that count, and its next call gets the error.
+
+**Test.** `tests/bugs/passing/outside_reader_overtakes_stand_in_error.py` has the writer that makes no further call, and is expected to fail. [Another script](writer_that_goes_on_takes_reset.md) has one that goes on.

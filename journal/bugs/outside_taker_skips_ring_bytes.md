@@ -1,7 +1,5 @@
 # A program outside Nearwire that takes a socket reads past its ring bytes
 
-This bug is open.
-
 **Found by.** Release 0.3.0's manual admitted it. A model, as an independent tester, wrote the script.
 
 **How it showed.** A program with no guest took a socket with `pidfd_getfd` while 1,000 bytes were unread in its ring. It read a clean EOF.
@@ -27,8 +25,10 @@ is read, but the taker would then hang, and so would a reader whose writer has m
 the agent afterwards.
 
 Nor can the writer send its ring's bytes again before its FIN. When we killed the writer in place of its `shutdown`, the taker read the same clean EOF, and no code of Nearwire's
-had run on either side. We know of no fix that is left untried.
+had run on either side.
 
-**What users can do.** Run the taker under Nearwire, or send the VM's traffic to TCP first and let the holder read what it has.
+**Fix.** [The backstop](../backstop.md) fails the `pidfd_getfd` with `EBUSY`.
 
-**Test.** `tests/bugs/hands/outside_taker_skips_ring_bytes.py`, which is expected to fail.
+**Without the hook.** Run the taker under Nearwire, or send the VM's traffic to TCP first and let the holder read what it has.
+
+**Test.** `tests/bugs/passing/outside_taker_skips_ring_bytes.py`, on Debian's kernel.

@@ -6,4 +6,4 @@ A model found it, as an independent tester of release 0.3.0. A `pid` of 2^32 + P
 
 **Fix.** `pid`, `incarnation` and `bytes` are checked against their fields' ranges.
 
-**Test.** `tests/bugs/operator/oversized_pid_is_cut_short.py` shows it.
+**Test.** `tests/bugs/agent/oversized_pid_is_cut_short.py` shows it.

@@ -12,4 +12,4 @@ copy of its code, and `mlockall` counted the spare stacks.
 were weighed. The patches could be taken out, but the loader still needs those of calls with a path. The spare stacks could be unmapped, but any thread may be about to step onto its
 own, so every program with threads and a filter would run that risk.
 
-**Test.** `tests/bugs/programs/own_filter_leaves_three_crashes.sh` is expected to fail.
+**Test.** `tests/bugs/sandboxes/own_filter_leaves_three_crashes.sh` is expected to fail.

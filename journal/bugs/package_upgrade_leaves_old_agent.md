@@ -8,4 +8,4 @@ refused its new keys, and apt reported success.
 **Fix.** Every shipped key is commented out. If a reload fails although the new program accepts the file, the package
 restarts the agent. From this release on, the new program is the judge anyway. See [reloads](../reloads.md).
 
-**Test.** `tests/bugs/operator/package_upgrade_leaves_old_agent.py` shows it.
+**Test.** `tests/bugs/upgrades/package_upgrade_leaves_old_agent.py` shows it.

@@ -10,4 +10,4 @@ TCP gives `EFAULT` and sends nothing.
 **Fix.** A write of several records first reads one byte of each page in its first 32 KiB, which is about what the
 kernel copies at once. If that fails, the kernel gets the whole call.
 
-**Test.** `tests/bugs/suites/partly_bad_buffer_is_partly_sent.sh`.
+**Test.** `tests/bugs/sockets/partly_bad_buffer_is_partly_sent.sh`.

@@ -9,5 +9,5 @@ Nearwire. That got a wrapper, and read `ECONNRESET`.
 
 **Fix.** The guess is gone. Passing always waits 5 s for an agent before it uses a wrapper, so with no agent at all it takes that long.
 
-**Test.** `tests/bugs/hands/passing_during_restart_resets_receiver.py`.
+**Test.** `tests/bugs/passing/passing_during_restart_resets_receiver.py`.
 As first written it killed the supervisor, so that no successor came. It now kills the worker: that fails 3 of 3 runs before the fix, and none of 3 after.

@@ -9,4 +9,4 @@ it had to answer for itself.
 
 A first fix only changed the ruling on such a VM. A tester showed that a reload in the pause forgot that, which the script now covers, and that it [hid a reported crash](reported_crash_in_migration_gives_no_error.md).
 
-**Test.** `tests/bugs/fleet/pause_after_migration_without_fleet_resets.py`
+**Test.** `tests/bugs/migration/pause_after_migration_without_fleet_resets.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A `poll` of 50 ms or more sleeps in `poll`. A shorter one keeps its precision, and a stop can delay it by under 50 ms.
 
-**Test.** `tests/bugs/record/pause_lengthens_polls_timeout.py`.
+**Test.** `tests/bugs/epoll/pause_lengthens_polls_timeout.py`.

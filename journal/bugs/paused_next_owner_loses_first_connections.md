@@ -9,4 +9,4 @@ connections to the next owner. Those were reset after 1.1 s of silence.
 **Fix.** They count as the dead VM's only if they were noted within 0.15 s of the death. And a socket is kept if [the peer's
 agent](../asking-the-peers-agent.md) has its other end.
 
-**Test.** `tests/bugs/fleet/paused_next_owner_loses_first_connections.py` shows it.
+**Test.** `tests/bugs/crashes/paused_next_owner_loses_first_connections.py` shows it.

@@ -10,4 +10,4 @@ after the partner resumes.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/paused_partner_hears_late_of_death_in_transit.py` shows it, and is marked as open.
+**Test.** `tests/bugs/migration/paused_partner_hears_late_of_death_in_transit.py` shows it, and is marked as open.

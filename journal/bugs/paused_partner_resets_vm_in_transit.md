@@ -8,4 +8,4 @@ is down in a pause.
 **Fix.** They do not count while no link of the partner has a carrier, or for 1.1 s afterwards. A paused partner of a VM that
 did die in transit gets its error that long after it resumes.
 
-**Test.** `tests/bugs/fleet/paused_partner_resets_vm_in_transit.py` shows it.
+**Test.** `tests/bugs/migration/paused_partner_resets_vm_in_transit.py` shows it.

@@ -8,4 +8,4 @@ owner that no agent had been able to announce.
 **Fix.** A dead VM's kernel takes no more bytes, and does not come back after a silence. A connection that shows either is left
 alone, unless a host is silent, which may have had the next owner.
 
-**Test.** `tests/bugs/fleet/paused_stranger_at_dead_address_is_reset.py` shows it.
+**Test.** `tests/bugs/crashes/paused_stranger_at_dead_address_is_reset.py` shows it.

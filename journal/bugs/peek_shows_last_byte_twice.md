@@ -13,4 +13,4 @@
 A related lead was that `FIONREAD` is one too high if an urgent byte follows the last byte. With one or two urgent bytes it gave the kernel's counts, or
 `ENOBUFS` while the agent stayed frozen.
 
-**Test.** `tests/bugs/record/peek_shows_last_byte_twice.py`
+**Test.** `tests/bugs/sockets/peek_shows_last_byte_twice.py`

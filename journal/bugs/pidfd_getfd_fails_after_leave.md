@@ -9,4 +9,4 @@
 **Fix.** It serves takers too. In a departed VM it still refuses a socket with unread ring bytes: the hypervisor may be copying the channel, and a
 copy that missed the ring's freezing would let both holders read them.
 
-**Test.** `tests/bugs/operator/pidfd_getfd_fails_after_leave.py`.
+**Test.** `tests/bugs/agent/pidfd_getfd_fails_after_leave.py`.

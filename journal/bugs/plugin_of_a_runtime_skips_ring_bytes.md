@@ -9,4 +9,4 @@
 **Fix.** Only memory that a known generator asks for itself is excused. See [generated code](../generated-code.md). `tests/raw/test_generated_code.py`
 checks that JNA, PHP's compiler, an embedded JVM and a JVM with tcmalloc keep their rings.
 
-**Test.** `tests/bugs/programs/plugin_of_a_runtime_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/plugin_of_a_runtime_skips_ring_bytes.sh`

@@ -9,4 +9,4 @@ that resets nothing that answers, and the asking goes on.
 
 **Fix.** None was needed.
 
-**Test.** `tests/bugs/fleet/pod_that_outlives_its_pause_process.py`
+**Test.** `tests/bugs/crashes/pod_that_outlives_its_pause_process.py`

@@ -14,4 +14,4 @@ just before the hand-back gets its turns, or just after it ends them.
 
 **What is left.** By the code, the false report can still come once another process has read the last of the bytes.
 
-**Test.** `tests/bugs/threads/poll_reports_bytes_after_hand_back.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.
+**Test.** `tests/bugs/hand_back/poll_reports_bytes_after_hand_back.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.

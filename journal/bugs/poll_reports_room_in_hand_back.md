@@ -10,4 +10,5 @@ A blocking write would have waited for room. No byte is lost.
 **Fix.** None, and the bug is open. Hiding the room for all of a hand-back would spend real edges, and hold up a writer's events while an agent is frozen.
 There was no time to test a narrower rule.
 
-**Test.** `tests/bugs/threads/poll_reports_room_in_hand_back.py` showed it in 8 of 15 runs.
+**Test.** `tests/bugs/hand_back/poll_reports_room_in_hand_back.py` polls while a tracer holds the agent in its refilling, and showed it in 60 of 60 runs.
+As a race it showed in 8 of 15. The write that follows often takes a few kilobytes, since the refilled queue is packed more tightly.

@@ -13,4 +13,4 @@ whichever end that was. Each new worker also began their interval afresh.
 **What was left.** [A firewall that has never seen the connection](new_hosts_firewall_drops_the_answer.md), and
 [one that has lost it](flushed_firewall_drops_the_answer.md), until the next probe.
 
-**Test.** `tests/bugs/record/probe_comes_from_the_server.py`.
+**Test.** `tests/bugs/networks/probe_comes_from_the_server.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Probes and hand-backs of one socket exclude each other.
 
-**Test.** `tests/bugs/record/probe_interrupts_hand_back.py`. With the fix taken out it failed 3 times in 3.
+**Test.** `tests/bugs/hand_back/probe_interrupts_hand_back.py`. With the fix taken out it failed 3 times in 3.

@@ -7,4 +7,4 @@ served as that VM.
 
 **Fix.** The command sends the namespace's cookie too, and the agent refuses a path that gives another.
 
-**Test.** `tests/bugs/operator/proc_self_registers_the_hosts_namespace.py` shows it.
+**Test.** `tests/bugs/agent/proc_self_registers_the_hosts_namespace.py` shows it.

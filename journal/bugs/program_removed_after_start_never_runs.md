@@ -9,4 +9,4 @@
 **Fix.** The `Route` passes the descriptor by which it examined the file. If the loader cannot run the program and the name has gone, it
 executes that descriptor.
 
-**Test.** `tests/bugs/programs/program_removed_after_start_never_runs.sh`
+**Test.** `tests/bugs/loader/program_removed_after_start_never_runs.sh`

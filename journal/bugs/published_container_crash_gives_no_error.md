@@ -13,4 +13,4 @@ to a paused neighbour](unrelated_exit_resets_paused_published_port.md), and was 
 **Fix.** The dead container's host [says which connections it had](twin_elsewhere_resets_peer_outside_hosts_subnets.md), by sequence numbers that no
 translation changes. The error comes after 1.2 s.
 
-**Test.** `tests/bugs/fleet/published_container_crash_gives_no_error.py`
+**Test.** `tests/bugs/networks/published_container_crash_gives_no_error.py`

@@ -7,4 +7,4 @@ not have it.
 
 **Fix.** The sockets are indexed by their sequence numbers.
 
-**Test.** `tests/bugs/fleet/queries_behind_nat_delay_crash_error.py` shows it.
+**Test.** `tests/bugs/networks/queries_behind_nat_delay_crash_error.py` shows it.

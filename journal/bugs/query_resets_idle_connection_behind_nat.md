@@ -9,4 +9,4 @@ socket and no translation, and said that the other end was gone. The keepalive t
 **Fix.** An agent says that it cannot tell, if its VM has ever forwarded a packet. Whether forwarding is switched on would not
 do, since containers inherit that from their host.
 
-**Test.** `tests/bugs/fleet/query_resets_idle_connection_behind_nat.py` shows it.
+**Test.** `tests/bugs/networks/query_resets_idle_connection_behind_nat.py` shows it.

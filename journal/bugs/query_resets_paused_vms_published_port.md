@@ -6,4 +6,4 @@ A model found it, as an independent tester of [the queries to a peer's agent](..
 
 **Fix.** As for [a VM's masquerade](query_resets_idle_connection_behind_nat.md) and [a sandbox](query_resets_sandboxed_peer.md).
 
-**Test.** `tests/bugs/fleet/query_resets_paused_vms_published_port.py` shows it.
+**Test.** `tests/bugs/networks/query_resets_paused_vms_published_port.py` shows it.

@@ -9,4 +9,4 @@ kept the keepalives from showing that to be wrong.
 **Fix.** An agent says that it cannot tell if a link of its VM has no address, or the VM lacks the address in question. It says
 nothing while the VM has no carrier. And unless a death at that address is on record, a miss only has a keepalive sent, and the agent resets nothing.
 
-**Test.** `tests/bugs/fleet/query_resets_sandboxed_peer.py` shows it.
+**Test.** `tests/bugs/sandboxes/query_resets_sandboxed_peer.py` shows it.

@@ -8,4 +8,4 @@ minutes before, and a new worker or a doubt makes every silent socket seem older
 **Fix.** A miss resets no socket that has had only its SYN acknowledged, unless it is older than the death itself. Nor does it reset one that heard its
 peer over 10 s after the next owner began.
 
-**Test.** `tests/bugs/fleet/query_resets_unfinished_handshake.py` shows it.
+**Test.** `tests/bugs/crashes/query_resets_unfinished_handshake.py` shows it.

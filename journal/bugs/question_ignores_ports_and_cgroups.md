@@ -19,7 +19,7 @@ reset to that counts.
 
 A keepalive that goes astray still gets no answer. So such a connection is lost if its peer is wrongly reported dead, as in 0.3.0.
 
-**Test.** `tests/bugs/fleet/question_ignores_ports_and_cgroups.py` shows it. It marks by group, which a firewall reads from the
+**Test.** `tests/bugs/networks/question_ignores_ports_and_cgroups.py` shows it. It marks by group, which a firewall reads from the
 sending socket just as it reads a cgroup.
 
 The script's first form failed in 6 runs of 600, and once in CI, through a fault of its own. Its server chose the connections to lose by the client's port alone.

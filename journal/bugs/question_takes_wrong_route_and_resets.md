@@ -9,5 +9,5 @@ masqueraded, so the peer answered with a reset.
 **Fix.** An arrival no longer asks. The questions that remain are routed by the socket's source address, device, mark and
 user. [Other routes](question_ignores_ports_and_cgroups.md) were dealt with later.
 
-**Test.** `tests/bugs/fleet/question_takes_wrong_route_and_resets.py` shows it.
-`tests/bugs/fleet/question_ignores_routing_rules.py` shows it for a peer in doubt, with each kind of rule and both IP versions.
+**Test.** `tests/bugs/networks/question_takes_wrong_route_and_resets.py` shows it.
+`tests/bugs/networks/question_ignores_routing_rules.py` shows it for a peer in doubt, with each kind of rule and both IP versions.

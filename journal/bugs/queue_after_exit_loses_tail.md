@@ -7,4 +7,4 @@ The rule for a missing VM looks at every host, at the time of the silence.
 
 **Fix.** Both now use that one. It also spares a next owner whose announcement waits in the queue, which was the case in that seed and in five more.
 
-**Test.** `tests/bugs/fleet/queue_after_exit_loses_tail.py`
+**Test.** `tests/bugs/crashes/queue_after_exit_loses_tail.py`

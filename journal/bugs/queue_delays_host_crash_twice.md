@@ -17,4 +17,4 @@ There are two ways to count the depth only once, and neither is safe.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/queue_delays_host_crash_twice.py` shows it. `SecondFault.AHostsCrashBehindAStandingQueueTakesOneRoundTripMore` holds what was gained.
+**Test.** `tests/bugs/crashes/queue_delays_host_crash_twice.py` shows it. `SecondFault.AHostsCrashBehindAStandingQueueTakesOneRoundTripMore` holds what was gained.

@@ -12,4 +12,4 @@ of the death itself was dropped: a closed socket behind such a queue sends in bu
 **A second cause.** With six runs side by side, the script later failed 14 of 18. The word had overtaken the news of the death, which was waiting for the answer to an earlier update,
 and so was dropped. The death's record now goes just before it.
 
-**Test.** `tests/bugs/fleet/queue_delays_vm_crash_twice.py` shows it.
+**Test.** `tests/bugs/crashes/queue_delays_vm_crash_twice.py` shows it.

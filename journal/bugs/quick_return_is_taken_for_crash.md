@@ -8,4 +8,4 @@ end. Its host then reset its connections and unregistered it.
 **Fix.** The timer is gone. Each admission has a number, and a report about an earlier admission does nothing. See [a
 VM's life](../a-vms-life.md).
 
-**Test.** `tests/bugs/fleet/quick_return_is_taken_for_crash.py` shows it.
+**Test.** `tests/bugs/migration/quick_return_is_taken_for_crash.py` shows it.

@@ -9,4 +9,4 @@
 **Not fixed.** Without that descriptor, a program that is not root's could not open its own file once that was replaced. Giving way with the others would take the rings of every Go program
 for a moment at 1,000 descriptors, since its runtime raises the limit past the loader's. No attempt was built.
 
-**Test.** `tests/bugs/programs/raised_limit_skips_descriptor_numbers.sh` is expected to fail.
+**Test.** `tests/bugs/descriptors/raised_limit_skips_descriptor_numbers.sh` is expected to fail.

@@ -11,4 +11,4 @@ its timeout or its signals.
 bytes. It cannot take the bytes, since the stopped holder may have copied them already. A claim with no lock would need a counter that all
 holders share, and one that has taken or unwrapped the socket shares only its locks.
 
-**Test.** `tests/bugs/record/read_waits_for_stopped_holder.py`.
+**Test.** `tests/bugs/passing/read_waits_for_stopped_holder.py`.

@@ -9,4 +9,4 @@ ready since before the call.
 
 **Fix.** It asks once with no timeout, and gives `EINTR` only if there is nothing to report.
 
-**Test.** `tests/bugs/programs/ready_wait_returns_eintr.sh`.
+**Test.** `tests/bugs/epoll/ready_wait_returns_eintr.sh`.

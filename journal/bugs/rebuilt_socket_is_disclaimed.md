@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** The host also notes each connection's ends. A match of those alone counts as "cannot tell", since a next owner may have the same.
 
-**Test.** `tests/bugs/fleet/rebuilt_socket_is_disclaimed.py`
+**Test.** `tests/bugs/hand_back/rebuilt_socket_is_disclaimed.py`

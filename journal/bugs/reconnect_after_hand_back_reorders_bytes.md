@@ -8,4 +8,4 @@
 
 **Fix.** A socket that has such corrections when it is disconnected stays on TCP.
 
-**Test.** `tests/bugs/sockets/reconnect_after_hand_back_reorders_bytes.py`.
+**Test.** `tests/bugs/hand_back/reconnect_after_hand_back_reorders_bytes.py`.

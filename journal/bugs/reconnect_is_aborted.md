@@ -8,4 +8,4 @@ linear, so a call made after the death looked older than it.
 
 **Fix.** Its age is taken at the least: a second for each repeat, and the part of the present wait that has passed.
 
-**Test.** `tests/bugs/fleet/reconnect_is_aborted.py` shows it.
+**Test.** `tests/bugs/crashes/reconnect_is_aborted.py` shows it.

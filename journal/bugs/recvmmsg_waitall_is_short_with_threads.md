@@ -8,4 +8,4 @@
 
 **Fix.** Such a message counts as waiting. A pinned socket makes the program's own call.
 
-**Test.** `tests/bugs/record/recvmmsg_waitall_is_short_with_threads.py`.
+**Test.** `tests/bugs/sockets/recvmmsg_waitall_is_short_with_threads.py`.

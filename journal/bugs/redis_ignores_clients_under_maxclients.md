@@ -8,4 +8,4 @@
 
 **Fix.** The guest [gives way](../private-descriptors.md#giving-way).
 
-**Test.** `tests/bugs/programs/redis_ignores_clients_under_maxclients.sh`
+**Test.** `tests/bugs/descriptors/redis_ignores_clients_under_maxclients.sh`

@@ -8,4 +8,4 @@
 
 **Fix.** The loader always keeps one. An existing test then found one descriptor too many in `/proc/self/fd`, so that listing leaves it out.
 
-**Test.** `tests/bugs/programs/reexec_fails_after_dropping_root.sh`
+**Test.** `tests/bugs/loader/reexec_fails_after_dropping_root.sh`

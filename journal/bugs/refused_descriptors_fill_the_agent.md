@@ -12,4 +12,4 @@ close of a lingering socket would have blocked its main thread.
 closing thread closes whole. That costs one more system call for each request. Reading nothing from a VM whose share is spent would also have stopped
 its honest sessions.
 
-**Test.** `tests/bugs/guards/refused_descriptors_fill_the_agent.py`. Its Hello now has the present version.
+**Test.** `tests/bugs/isolation/refused_descriptors_fill_the_agent.py`. Its Hello now has the present version.

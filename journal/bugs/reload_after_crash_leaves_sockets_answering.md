@@ -13,4 +13,4 @@ killed](killed_worker_leaves_dead_sockets_answering.md) still leaves them undone
 
 **Cost.** A reload or a stop just after a crash takes up to 1.5 s longer.
 
-**Test.** `tests/bugs/fleet/reload_after_crash_leaves_sockets_answering.py`
+**Test.** `tests/bugs/crashes/reload_after_crash_leaves_sockets_answering.py`

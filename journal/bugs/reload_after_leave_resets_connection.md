@@ -9,4 +9,4 @@ ends were reset.
 
 **Fix.** state.json lists those VMs, in a new field `released`.
 
-**Test.** `tests/bugs/operator/reload_after_leave_resets_connection.py`
+**Test.** `tests/bugs/agent/reload_after_leave_resets_connection.py`

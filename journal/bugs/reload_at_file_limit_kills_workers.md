@@ -15,4 +15,4 @@ A reserve of files for the worker's start would have passed the script, and left
 
 **Cost.** Near the limit, a new worker may seal a channel that it could have adopted. Its connections then pair again.
 
-**Test.** `tests/bugs/operator/reload_at_file_limit_kills_workers.py`, and in `tests/agent/recovery_test.cpp` the cases `IsNotWholeIfItRanOutOfFiles` and `ASweepWakesAGuestThatHasNoSession`.
+**Test.** `tests/bugs/agent/reload_at_file_limit_kills_workers.py`, and in `tests/agent/recovery_test.cpp` the cases `IsNotWholeIfItRanOutOfFiles` and `ASweepWakesAGuestThatHasNoSession`.

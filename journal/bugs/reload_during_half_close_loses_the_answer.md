@@ -9,4 +9,4 @@ got 130 KB and a reset.
 
 **Fix.** `shutdown` ends both rings, so no slot has just one sealed. See [the journal of endings](../how-connections-end.md).
 
-**Test.** `tests/bugs/record/reload_during_half_close_loses_the_answer.py`.
+**Test.** `tests/bugs/sockets/reload_during_half_close_loses_the_answer.py`.

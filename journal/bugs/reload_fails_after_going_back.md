@@ -8,4 +8,6 @@ A model found it, as an independent tester.
 
 **Fix.** The supervisor passes that setting on only if somebody has set it. Leaving out any value that equals the default would have lost an explicit 30.
 
-**Test.** `tests/bugs/operator/reload_fails_after_going_back.py`
+**Test.** `tests/bugs/upgrades/reload_fails_after_going_back.py`
+
+The script now makes the same steps with 0.4.0.

@@ -6,4 +6,4 @@ Two models found it, as independent testers of [an earlier fix](reported_crash_i
 
 **Why it stays.** The name needs a place in the stored files, which was not built. With a fleet, the VM's new host reports the crash.
 
-**Test.** `tests/bugs/fleet/reload_forgets_migrated_vms_name.py` shows it, and is marked as open.
+**Test.** `tests/bugs/migration/reload_forgets_migrated_vms_name.py` shows it, and is marked as open.

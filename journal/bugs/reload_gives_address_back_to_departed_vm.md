@@ -7,4 +7,4 @@ a reload, that VM's end reset the standby's connections.
 
 **Fix.** A departed VM claims no address that the fleet has as another's.
 
-**Test.** `tests/bugs/operator/reload_gives_address_back_to_departed_vm.py` shows it.
+**Test.** `tests/bugs/migration/reload_gives_address_back_to_departed_vm.py` shows it.

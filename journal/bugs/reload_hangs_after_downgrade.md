@@ -6,4 +6,6 @@ A model found it, as an independent tester of release 0.3.0. After going back to
 
 **Fix.** It sends SIGTERM to a running worker that does not catch SIGHUP. See [reloads](../reloads.md).
 
-**Test.** `tests/bugs/operator/reload_hangs_after_downgrade.py` shows it.
+**Test.** `tests/bugs/upgrades/reload_hangs_after_downgrade.py` shows it.
+
+The script now makes the same steps with 0.4.0.

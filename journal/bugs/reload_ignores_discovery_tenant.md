@@ -8,4 +8,4 @@ tenant.
 **Fix.** A new worker removes the discovered VMs of another tenant, and discovery finds them again. One that has
 departed keeps its row.
 
-**Test.** `tests/bugs/operator/reload_ignores_discovery_tenant.py` shows it.
+**Test.** `tests/bugs/agent/reload_ignores_discovery_tenant.py` shows it.

@@ -10,4 +10,4 @@ reading was dropped.
 new worker goes on from them. The bytes in between count as UNSEEN. An orderly stop takes a last reading. The totals'
 version stays, since the new part comes after the old one and is never written to disk.
 
-**Test.** `tests/bugs/operator/reload_loses_tcp_totals.py` shows it.
+**Test.** `tests/bugs/monitoring/reload_loses_tcp_totals.py` shows it.

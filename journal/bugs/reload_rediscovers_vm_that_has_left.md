@@ -17,4 +17,4 @@ alone if a running VM has one of its addresses, and otherwise discovers it as be
 **Cost.** While such a namespace stays mounted, a new worker reads its counters four times a second, to see whether it starts a next run. A namespace
 that an earlier release removed is not on the list.
 
-**Test.** `tests/bugs/operator/reload_rediscovers_vm_that_has_left.py`.
+**Test.** `tests/bugs/agent/reload_rediscovers_vm_that_has_left.py`.

@@ -8,4 +8,4 @@ reached.
 
 **Fix.** Every host passes them on, unless over four hosts are silent.
 
-**Test.** `tests/bugs/fleet/reload_stops_news_of_dead_host.py` shows it.
+**Test.** `tests/bugs/crashes/reload_stops_news_of_dead_host.py` shows it.

@@ -8,4 +8,4 @@ with no worker, which reset a connection that needed a hand-back.
 **Fix.** The check reads the key too, and each worker leaves the next its key and its resolved addresses. See
 [reloads](../reloads.md).
 
-**Test.** `tests/bugs/operator/reload_with_bad_key_file_kills_agent.py` shows it.
+**Test.** `tests/bugs/agent/reload_with_bad_key_file_kills_agent.py` shows it.

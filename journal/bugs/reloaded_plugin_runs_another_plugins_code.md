@@ -9,4 +9,4 @@ then emptied and given out again.
 
 **Fix.** The test is made under the lock.
 
-**Test.** `tests/bugs/programs/reloaded_plugin_runs_another_plugins_code.sh`
+**Test.** `tests/bugs/loader/reloaded_plugin_runs_another_plugins_code.sh`

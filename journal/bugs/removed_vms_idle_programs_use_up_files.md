@@ -16,4 +16,4 @@ still in the VM's namespace. A new worker does the same with all the ids in its 
 
 **Cost.** An idle program that has moved to another namespace no longer keeps the door open.
 
-**Test.** `tests/bugs/operator/removed_vms_idle_programs_use_up_files.py`.
+**Test.** `tests/bugs/agent/removed_vms_idle_programs_use_up_files.py`.

@@ -7,4 +7,4 @@ VM's row before its pid and incarnation had been copied.
 
 **Fix.** Unless a request names a tenant, a registered namespace keeps its own. The same run's pid and incarnation are copied first.
 
-**Test.** `tests/bugs/operator/repeated_add_forgets_tenant_or_pid.py`
+**Test.** `tests/bugs/agent/repeated_add_forgets_tenant_or_pid.py`

@@ -7,4 +7,4 @@ run, and was at once taken for a crash.
 
 **Fix.** `add` refuses a process that is not running. So does `arrive`, if it would replace a row with another process.
 
-**Test.** `tests/bugs/operator/repeated_add_with_ended_pid_resets_living_vm.py` shows it.
+**Test.** `tests/bugs/crashes/repeated_add_with_ended_pid_resets_living_vm.py` shows it.

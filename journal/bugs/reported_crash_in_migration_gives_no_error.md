@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](pause_after_migra
 
 **Fix.** The worker remembers the name, and the report makes that VM's record a death. A new worker does not know the name.
 
-**Test.** `tests/bugs/fleet/reported_crash_in_migration_gives_no_error.py`
+**Test.** `tests/bugs/migration/reported_crash_in_migration_gives_no_error.py`

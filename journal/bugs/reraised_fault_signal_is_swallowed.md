@@ -8,4 +8,4 @@
 
 **Fix.** It always queues the signal again.
 
-**Test.** `tests/bugs/programs/reraised_fault_signal_is_swallowed.sh`
+**Test.** `tests/bugs/signals/reraised_fault_signal_is_swallowed.sh`

@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. Nothing reaches this end until it reads, and then it gets every byte and the reset. Reset-on-close
 for every socket that spills would destroy the last bytes of a peer that is killed with nothing unread.
 
-**Test.** `tests/bugs/record/reset_waits_behind_dead_peers_bytes.py`.
+**Test.** `tests/bugs/sockets/reset_waits_behind_dead_peers_bytes.py`.

@@ -8,4 +8,4 @@ at all behind its firewall.
 **Fix.** It is noted now, and its old connections must answer. [A socket is reset only when its own connection stays
 silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/restart_after_death_in_migration.py` shows it.
+**Test.** `tests/bugs/migration/restart_after_death_in_migration.py` shows it.

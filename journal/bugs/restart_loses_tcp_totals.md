@@ -9,4 +9,4 @@ A model found it, as an independent tester of [the fix for reloads](reload_loses
 **Fix.** The namespace's counts are read at once. Listing its connections still waits, since that is what costs, so those bytes are UNSEEN, as
 after a reload. The manual now says so.
 
-**Test.** `tests/bugs/operator/restart_loses_tcp_totals.py`
+**Test.** `tests/bugs/monitoring/restart_loses_tcp_totals.py`

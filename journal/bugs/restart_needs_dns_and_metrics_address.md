@@ -10,4 +10,4 @@ was gone.
 **Fix.** The addresses are also kept in addresses.json in the state folder. A name that fails is taken from there, and an address for
 metrics that has worked before no longer stops the start. A first start and a reload still refuse both.
 
-**Test.** `tests/bugs/fleet/restart_needs_dns_and_metrics_address.py`
+**Test.** `tests/bugs/agent/restart_needs_dns_and_metrics_address.py`

@@ -8,4 +8,4 @@ between them.
 
 **Fix.** They are one step, under one lock.
 
-**Test.** `tests/bugs/operator/restart_takes_migrated_vm_for_crashed.py` shows it.
+**Test.** `tests/bugs/migration/restart_takes_migrated_vm_for_crashed.py` shows it.

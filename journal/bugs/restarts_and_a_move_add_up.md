@@ -9,4 +9,4 @@ another 0.4 s, since nobody had been asked about the dead host lately.
 arrival waits only for its own questions. The error comes 0.1 s after the arrival, at 1.82 s. Carrying the pressing rounds over
 to a new worker was dropped: it would save 0.1 s, since the witnesses must still be asked.
 
-**Test.** `tests/bugs/fleet/restarts_and_a_move_add_up.py` shows it.
+**Test.** `tests/bugs/migration/restarts_and_a_move_add_up.py` shows it.

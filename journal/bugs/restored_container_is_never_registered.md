@@ -8,4 +8,4 @@ A model found it, as an independent tester.
 
 **Fix.** It waits for a detached `restore`, and registers the container then.
 
-**Test.** `tests/bugs/debian/checkpoint_resets_connections.py`
+**Test.** `tests/bugs/migration/checkpoint_resets_connections.py`

@@ -11,4 +11,4 @@ A model suspected it, as an independent tester, and another showed it.
 
 **Cost.** A `depart` that is repeated across a change of worker takes as long as a sweep.
 
-**Test.** `tests/bugs/operator/restored_departure_is_confirmed_unsealed.py`
+**Test.** `tests/bugs/migration/restored_departure_is_confirmed_unsealed.py`

@@ -8,4 +8,4 @@ command reached the healthy agent.
 **Fix.** It connects to the name, and makes a new socket if nobody listens there. A failure to do so is logged and tried
 again, where it used to end the worker.
 
-**Test.** `tests/bugs/operator/restored_socket_file_deafens_agent.py` shows it.
+**Test.** `tests/bugs/agent/restored_socket_file_deafens_agent.py` shows it.

@@ -13,4 +13,4 @@ That is up to 100 ms before the link returns. A look at the link can also wait f
 
 **A wrong guess.** We swept the pause's length in steps of 20 ms on quiet cores, and saw nothing in 102 runs. The old script's 3 s happen to be just the time in which three ARP requests fail.
 
-**Test.** `tests/bugs/fleet/resumed_readers_search_for_neighbour_loses_tail.py` showed it in 13 runs of 14 before the fix, and in none after.
+**Test.** `tests/bugs/crashes/resumed_readers_search_for_neighbour_loses_tail.py` showed it in 13 runs of 14 before the fix, and in none after.

@@ -6,4 +6,4 @@ A model found it, as an independent tester. Nearwire was taken off one host, whi
 
 **Fix.** A host whose agent does not answer counts against `doctor` only while it has a VM or is in `fleet.peers`. It is still pinged and hailed.
 
-**Test.** `tests/bugs/fleet/retired_host_fails_doctor_for_ever.py`
+**Test.** `tests/bugs/monitoring/retired_host_fails_doctor_for_ever.py`

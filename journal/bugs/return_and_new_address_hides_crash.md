@@ -9,4 +9,4 @@ only if its list of addresses was unchanged.
 **Fix.** Each tick works out which departed records belong to no registered VM, and since when, by their versions. A
 return gives a record a new version, so there is nothing to cancel. A restart no longer forgets these departures either.
 
-**Test.** `tests/bugs/fleet/return_and_new_address_hides_crash.py` shows it.
+**Test.** `tests/bugs/migration/return_and_new_address_hides_crash.py` shows it.

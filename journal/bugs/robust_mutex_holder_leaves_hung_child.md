@@ -8,4 +8,4 @@
 
 **Fix.** The child looks at the id again where there is no futex. Such a child still misses an `exec`, or a death from a new PID namespace.
 
-**Test.** `tests/bugs/record/robust_mutex_holder_leaves_hung_child.py`
+**Test.** `tests/bugs/fork_and_exec/robust_mutex_holder_leaves_hung_child.py`

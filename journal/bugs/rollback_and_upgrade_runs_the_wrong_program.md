@@ -9,4 +9,6 @@
 **Fix.** The loader believes that variable only if it comes after `NEARWIRE_PROGRAM`, where this release puts it. The older release adds the path
 last.
 
-**Test.** `tests/bugs/operator/rollback_and_upgrade_runs_the_wrong_program.py`
+**Test.** `tests/bugs/upgrades/rollback_and_upgrade_runs_the_wrong_program.py`
+
+The script now makes the same steps with 0.4.0.

@@ -6,7 +6,8 @@
 
 **Cause.** That Ruby maps 256 MiB of executable memory before its first thread or socket. The library cannot tell whose that is, and searches no more than 4 MiB.
 
-**Fix.** None, and the bug is open. Trusting memory of unknown origin could let a `syscall` in it skip ring bytes. Under the loader, with `NEARWIRE_FRONT_END=raw`,
+**Fix.** Such memory is trusted where [the backstop](../backstop.md) is attached. Elsewhere a `syscall` in it could skip ring bytes, so Ruby stays on TCP there.
+Under the loader, with `NEARWIRE_FRONT_END=raw`,
 the mapping is seen and Ruby keeps its rings.
 
-**Test.** `tests/bugs/threads/ruby_with_yjit_stays_on_tcp.py`.
+**Test.** `tests/bugs/loader/ruby_with_yjit_stays_on_tcp.py`.

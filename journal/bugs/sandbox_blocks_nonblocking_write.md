@@ -8,4 +8,4 @@
 
 **Fix.** A call that may not block keeps its count.
 
-**Test.** `tests/bugs/threads/sandbox_blocks_nonblocking_write.py`
+**Test.** `tests/bugs/sandboxes/sandbox_blocks_nonblocking_write.py`

@@ -9,4 +9,4 @@
 
 **Fix.** They are disturbed only by a filter for all threads, which could otherwise kill them. They can still return short then.
 
-**Test.** `tests/bugs/threads/sandbox_cuts_blocking_calls_short.py`
+**Test.** `tests/bugs/sandboxes/sandbox_cuts_blocking_calls_short.py`

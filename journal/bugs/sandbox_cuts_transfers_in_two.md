@@ -8,4 +8,4 @@
 
 **Fix.** The same. This script also checks each byte on both sides of the cut.
 
-**Test.** `tests/bugs/threads/sandbox_cuts_transfers_in_two.py`
+**Test.** `tests/bugs/sandboxes/sandbox_cuts_transfers_in_two.py`

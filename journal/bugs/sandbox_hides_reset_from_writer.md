@@ -9,4 +9,4 @@
 **Fix.** A write [looks for a hang-up](hand_back_cuts_blocking_write_short.md) before each later step, and so leaves the error in the kernel. With that
 look taken out, the script failed 3 times in 3. A reset between the look and the step has [its own entry](sandbox_hides_reset_taken_by_a_step.md).
 
-**Test.** `tests/bugs/threads/sandbox_hides_reset_from_writer.py`
+**Test.** `tests/bugs/sandboxes/sandbox_hides_reset_from_writer.py`

@@ -10,4 +10,4 @@ and the next read a clean end of file. For `recvmmsg` that happened every time. 
 **Fix.** Once the guest has stopped following descriptors, a call that is still inside gives a held error in place of its count. Nothing can put
 an error back in the kernel's socket without the agent, which the process has left by then.
 
-**Test.** `tests/bugs/threads/sandbox_hides_reset_taken_by_a_step.py`
+**Test.** `tests/bugs/sandboxes/sandbox_hides_reset_taken_by_a_step.py`

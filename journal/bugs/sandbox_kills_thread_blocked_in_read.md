@@ -9,4 +9,4 @@
 
 **Fix.** Such threads are [got out first](../standing-aside.md), and make their calls again.
 
-**Test.** `tests/bugs/threads/sandbox_kills_thread_blocked_in_read.py`
+**Test.** `tests/bugs/sandboxes/sandbox_kills_thread_blocked_in_read.py`

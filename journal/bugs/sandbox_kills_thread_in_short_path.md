@@ -8,4 +8,4 @@
 
 **Fix.** The note now says whether its call has come to C++, for one more instruction on the short paths.
 
-**Test.** `tests/bugs/threads/sandbox_kills_thread_in_short_path.py`
+**Test.** `tests/bugs/sandboxes/sandbox_kills_thread_in_short_path.py`

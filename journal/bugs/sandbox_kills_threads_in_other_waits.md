@@ -9,4 +9,4 @@ threads that block every signal.
 
 **Fix.** The same. None of those calls gives `EINTR`.
 
-**Test.** `tests/bugs/threads/sandbox_kills_threads_in_other_waits.py`
+**Test.** `tests/bugs/sandboxes/sandbox_kills_threads_in_other_waits.py`

@@ -8,4 +8,4 @@
 
 **Fix.** They are got out too, and [their rest is one call](../standing-aside.md).
 
-**Test.** `tests/bugs/threads/sandbox_kills_threads_that_are_not_evicted.py`
+**Test.** `tests/bugs/sandboxes/sandbox_kills_threads_that_are_not_evicted.py`

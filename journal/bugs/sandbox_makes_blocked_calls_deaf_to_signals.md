@@ -8,4 +8,4 @@
 
 **Fix.** The thread is [got out of the guest](../standing-aside.md) first.
 
-**Test.** `tests/bugs/threads/sandbox_makes_blocked_calls_deaf_to_signals.py`
+**Test.** `tests/bugs/sandboxes/sandbox_makes_blocked_calls_deaf_to_signals.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Once the signals have been [given back](../standing-aside.md), an interrupted `ppoll` counts as a held signal.
 
-**Test.** `tests/bugs/threads/sandbox_makes_half_done_read_deaf.py`
+**Test.** `tests/bugs/sandboxes/sandbox_makes_half_done_read_deaf.py`

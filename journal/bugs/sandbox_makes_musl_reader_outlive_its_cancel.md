@@ -8,4 +8,4 @@
 
 **Fix.** The thread is [got out of the guest](../standing-aside.md) first.
 
-**Test.** `tests/bugs/threads/sandbox_makes_musl_reader_outlive_its_cancel.py`
+**Test.** `tests/bugs/sandboxes/sandbox_makes_musl_reader_outlive_its_cancel.py`

@@ -9,4 +9,4 @@
 **Fix.** A wait [goes on with the time that is left](../standing-aside.md). A call with a socket's timeout is left asleep, and begins again only
 under a filter for all threads.
 
-**Test.** `tests/bugs/threads/sandbox_restarts_timeouts.py`
+**Test.** `tests/bugs/sandboxes/sandbox_restarts_timeouts.py`

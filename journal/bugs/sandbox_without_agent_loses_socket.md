@@ -12,4 +12,4 @@ The call waits 5 s, and the socket then gives `ECONNRESET`.
 **Why it stays.** The guest cannot go on under a filter that may kill for its calls. Refusing the filter would end most such programs, with all their
 connections, or leave them running with no sandbox. Waiting for the agent without a limit would hang them.
 
-**Test.** `tests/bugs/record/sandbox_without_agent_loses_socket.py`, which is expected to fail.
+**Test.** `tests/bugs/sandboxes/sandbox_without_agent_loses_socket.py`, which is expected to fail.

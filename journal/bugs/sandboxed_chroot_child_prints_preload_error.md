@@ -9,4 +9,4 @@
 **Fix.** It looks just before the filter is installed, and takes itself for lost after any later `chroot`. Its `exec` functions then leave
 it out, with no call. [A later fix](sandboxed_spawn_prints_preload_error.md) has `posix_spawn`, and Go and static launchers.
 
-**Test.** `tests/bugs/programs/sandboxed_chroot_child_prints_preload_error.sh`
+**Test.** `tests/bugs/sandboxes/sandboxed_chroot_child_prints_preload_error.sh`

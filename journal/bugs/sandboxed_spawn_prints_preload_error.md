@@ -12,4 +12,4 @@ environment, which `system` and `popen` pass on. `posix_spawn` gets a copy witho
 stack has no room for a copy. Left are `execveat` and a raw `execve` with a copied environment under the library, and a `vfork` child that
 installs the filter itself. [Another entry](outside_launcher_prints_preload_error.md) has `fexecve`, and launchers in which no code of Nearwire's runs.
 
-**Test.** `tests/bugs/programs/sandboxed_spawn_prints_preload_error.sh`
+**Test.** `tests/bugs/sandboxes/sandboxed_spawn_prints_preload_error.sh`

@@ -9,4 +9,4 @@
 
 **Fix.** The promise is gone, and it borrows one socket at a time.
 
-**Test.** `tests/bugs/guards/seal_without_spare_files_resets_clean_close.py`.
+**Test.** `tests/bugs/isolation/seal_without_spare_files_resets_clean_close.py`.

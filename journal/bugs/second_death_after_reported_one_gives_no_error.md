@@ -7,4 +7,4 @@ A model read it from the code, and another showed it. It is open, and release 0.
 **Why it stays.** What takes new bytes at a dead VM's address may be any machine, and resetting it when it falls silent [cost a paused one its connections](paused_stranger_at_dead_address_is_reset.md).
 Another `vm add` avoids it.
 
-**Test.** `tests/bugs/fleet/second_death_after_reported_one_gives_no_error.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/second_death_after_reported_one_gives_no_error.py` shows it, and is marked as open.

@@ -9,4 +9,4 @@
 **Fix.** A call from the alternate stack turns that off for as long as it is on the spare one, which takes six system calls. The guest learns the
 stack's place from each signal. Staying on it was rejected, since it may have only 8 KiB.
 
-**Test.** `tests/bugs/threads/second_signal_overwrites_alternate_stack.py`
+**Test.** `tests/bugs/signals/second_signal_overwrites_alternate_stack.py`

@@ -9,4 +9,4 @@ and the guest's copy was not.
 
 **Fix.** A timer's details are kept as [a real-time signal's](../real-time-signals.md) are.
 
-**Test.** `tests/bugs/threads/second_timer_signal_is_lost.py`
+**Test.** `tests/bugs/signals/second_timer_signal_is_lost.py`

@@ -11,5 +11,5 @@ an ordinary byte.
 **Fix.** While the reader has neither read its ring nor got the option, a second urgent send fails with `ENOBUFS`, and nothing is lost.
 Holding the option for a slot's whole life was rejected: see [the design](../changing-hands.md). The refusal [has since gone](second_urgent_byte_is_refused.md).
 
-**Test.** `tests/bugs/hands/second_urgent_byte_drops_first.py`. It now repeats a refused send once the agent is back, and judges the same
+**Test.** `tests/bugs/sockets/second_urgent_byte_drops_first.py`. It now repeats a refused send once the agent is back, and judges the same
 bytes.

@@ -11,4 +11,4 @@ reader's socket `SO_OOBINLINE`, and without that its kernel drops the first byte
 **Fix.** Before the first urgent byte, the writer [sends its ring's last byte over TCP](../the-last-byte.md). The urgent byte is then not at
 the head of the kernel's queue, and is kept with no option.
 
-**Test.** `tests/bugs/hands/second_urgent_byte_is_refused.py`.
+**Test.** `tests/bugs/sockets/second_urgent_byte_is_refused.py`.

@@ -11,4 +11,4 @@ empty seed, and was punched out. Or growth forgot the seed, and later granted bl
 
 **Fix.** Only a pool with no block gets a seed.
 
-**Test.** `tests/bugs/record/seed_beside_unread_block_corrupts_bytes.py` shows both.
+**Test.** `tests/bugs/memory/seed_beside_unread_block_corrupts_bytes.py` shows both.

@@ -10,4 +10,4 @@ keeps the socket open under the call.
 **Fix.** In a process with several threads a sleeper keeps its sockets open, as a read does. When it wakes, `select`
 counts one that was closed meanwhile as ready.
 
-**Test.** `tests/bugs/sockets/select-fails-when-another-thread-closes.py`.
+**Test.** `tests/bugs/epoll/select-fails-when-another-thread-closes.py`.

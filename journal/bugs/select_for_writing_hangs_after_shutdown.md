@@ -9,4 +9,4 @@ alone, which `select` does not count, so the entry was dropped for the rest of t
 
 **Fix.** The hold is deleted (../no-hold.md), and the kernel is always asked the whole question.
 
-**Test.** `tests/bugs/record/select_for_writing_hangs_after_shutdown.py`.
+**Test.** `tests/bugs/epoll/select_for_writing_hangs_after_shutdown.py`.

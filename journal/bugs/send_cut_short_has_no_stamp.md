@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. A step cannot know that it will be the last, and a send of no bytes is not stamped. Handing the
 unread bytes back first would allow one call, but would make the send fail while the agent is away.
 
-**Test.** `tests/bugs/threads/send_cut_short_has_no_stamp.py`.
+**Test.** `tests/bugs/sockets/send_cut_short_has_no_stamp.py`.

@@ -11,4 +11,4 @@ Plain TCP sent it all. On rings the call returned half after 2 s. One thread is 
 
 **Fix.** `wait_for_kernel` starts the deadline again whenever a `sendfile` or a `splice` has moved another 64 KiB. That costs no system call.
 
-**Test.** `tests/bugs/record/send_timeout_cuts_steady_sendfile_short.py`
+**Test.** `tests/bugs/sockets/send_timeout_cuts_steady_sendfile_short.py`

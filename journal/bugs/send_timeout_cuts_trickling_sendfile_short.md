@@ -10,6 +10,7 @@ On rings the call returned after about 1.1 MiB in every run. No byte is lost, an
 **Cause.** Such a reader frees some room within each timeout, but too little to make the socket look writable. `wait_for_kernel` then ends the call at its first timeout.
 The kernel seems to follow a send that timed out after some bytes with another one, which finds that room. This was inferred from the runs, and not traced.
 
-**Fix.** None, and the bug is open. After a timeout, a `sendfile` that has moved bytes since its deadline began could try once more with a new deadline.
+**Fix.** After a timeout, a `sendfile` tries once more. It gets a new deadline if it has moved bytes since its last timeout, as the kernel's next send would.
+That alone was not enough: see [showing progress](../showing-progress.md).
 
-**Test.** `tests/bugs/record/send_timeout_cuts_trickling_sendfile_short.py`
+**Test.** `tests/bugs/sockets/send_timeout_cuts_trickling_sendfile_short.py`

@@ -8,4 +8,4 @@
 
 **Fix.** If the program has asked for a lock since the copy was made, and the file has one, the copy stays open for good.
 
-**Test.** `tests/bugs/record/sendfile_drops_a_later_file_lock.py`.
+**Test.** `tests/bugs/sockets/sendfile_drops_a_later_file_lock.py`.

@@ -11,4 +11,4 @@ Neither `pread` nor `sendfile` can go on from there.
 
 **Fix.** Such a file gets the kernel's own call, as [a file of `/proc`](sendfile_of_proc_file_fails_half_way.md) does. A blocking socket that sends one goes to TCP for good.
 
-**Test.** `tests/bugs/record/sendfile_of_direct_file_fails_half_way.py` passes, and shows nothing, on a file system that refuses `O_DIRECT` or takes unaligned reads.
+**Test.** `tests/bugs/sockets/sendfile_of_direct_file_fails_half_way.py` passes, and shows nothing, on a file system that refuses `O_DIRECT` or takes unaligned reads.

@@ -14,4 +14,4 @@ is full or has ended, a non-blocking socket gets the kernel's own `sendfile`, an
 a character device other than `/dev/zero` and `/dev/urandom`. A non-blocking socket keeps its rings. A blocking one goes to TCP for good, after a hand-back if it has unread bytes.
 Every `sendfile` on rings costs an `fstat` and an `fcntl` more. A test of the size alone would have taken a socket off its rings for an empty file.
 
-**Test.** `tests/bugs/record/sendfile_of_proc_file_fails_half_way.py`
+**Test.** `tests/bugs/sockets/sendfile_of_proc_file_fails_half_way.py`

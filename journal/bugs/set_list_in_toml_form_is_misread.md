@@ -7,4 +7,4 @@ memory.
 
 **Fix.** A value that begins with a quote or a bracket is read as TOML, unless it is an IPv6 address.
 
-**Test.** `tests/bugs/operator/set_list_in_toml_form_is_misread.py` shows it.
+**Test.** `tests/bugs/agent/set_list_in_toml_form_is_misread.py` shows it.

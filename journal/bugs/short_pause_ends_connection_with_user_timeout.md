@@ -17,4 +17,4 @@ the kernel's probes, it is the timeout less the idle period. Either way the conn
 | Ask the agent for a probe as often | Thousands of loans a second on a host of gRPC servers, and none while the agent is away |
 | Raise the timeout by the time spent | The program can read it, and it also bounds retransmission |
 
-**Test.** `tests/bugs/record/short_pause_ends_connection_with_user_timeout.py`.
+**Test.** `tests/bugs/sockets/short_pause_ends_connection_with_user_timeout.py`.

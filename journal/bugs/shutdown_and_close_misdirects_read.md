@@ -11,4 +11,4 @@ of a number and that call.
 **Fix.** A read that has waited sleeps only in `poll`, and reads without blocking within its turn. A close waits for
 that turn before it gives up the number. See ../closing-under-a-call.md.
 
-**Test.** `tests/bugs/sockets/shutdown_and_close_misdirects_read.py`.
+**Test.** `tests/bugs/descriptors/shutdown_and_close_misdirects_read.py`.

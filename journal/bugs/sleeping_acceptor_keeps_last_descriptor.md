@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. We dislodged those threads at `EMFILE`, and took that back since it [made their calls
 fail](emfile_elsewhere_fails_blocked_accept.md).
 
-**Test.** `tests/bugs/threads/sleeping_acceptor_keeps_last_descriptor.py`.
+**Test.** `tests/bugs/descriptors/sleeping_acceptor_keeps_last_descriptor.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A poll that has slept goes on by `select`.
 
-**Test.** `tests/bugs/threads/sleeping_poll_fails_when_limit_drops.py`.
+**Test.** `tests/bugs/epoll/sleeping_poll_fails_when_limit_drops.py`.

@@ -10,4 +10,4 @@ slot, and the taker missed later bytes.
 **Fix.** Nothing clears a taker's mark any more. A socket that has gone through `exec`, been passed or been taken stays on TCP for good, in
 every holder, and the search is gone. See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/slot_arrives_after_taker_and_bytes_are_lost.py`.
+**Test.** `tests/bugs/migration/slot_arrives_after_taker_and_bytes_are_lost.py`.

@@ -25,5 +25,5 @@ Older kernels make the buffer twice the mark, so there it can grow by twice the 
 process may hold the socket and would see the raised mark. For those readers, `load_ring_limit` still gives a socket with a timeout under 20 s a ring in proportion: 256 KiB for 5 s, and never under 64 KiB.
 Their whole cure is a reader that moves the kernel's bytes to saved bytes at the pace of its reads, which is no small change.
 
-**Test.** `tests/bugs/record/slow_reader_trips_user_timeout.py` showed it in 20 of 20 runs before the fix, and `slow_reader_trips_short_user_timeout.py` sets the option before the ring fills.
+**Test.** `tests/bugs/sockets/slow_reader_trips_user_timeout.py` showed it in 20 of 20 runs before the fix, and `slow_reader_trips_short_user_timeout.py` sets the option before the ring fills.
 `slow_reader_loses_closed_writers_tail.py` checks the closed socket, with `TCP_RTO_MAX_MS` to make the minutes seconds.

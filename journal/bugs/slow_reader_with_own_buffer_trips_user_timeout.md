@@ -10,7 +10,6 @@ The server's write gave `ETIMEDOUT`, and the client got about 1,040,000 of 9,306
 **Cause.** The ring's bytes come before the kernel's, and reading them opens no window. The reader's upkeep makes up for that by growing the receive buffer,
 but it leaves a size alone that the program has chosen. So the window stays shut until the ring is empty.
 
-**Fix.** None, and the bug is open. A timeout under 20 s that is set before the ring fills makes the ring smaller, so the reader must then be slower to show it.
-The whole cure is a reader that moves the kernel's bytes to saved bytes at the pace of its reads.
+**Fix.** The reader [lends its buffer room](../showing-progress.md), whoever chose its size, and takes it back once it has caught up. `getsockopt` shows the program's size.
 
-**Test.** `tests/bugs/record/slow_reader_with_own_buffer_trips_user_timeout.py` showed it in 10 of 10 runs. It passed 3 of 3 on plain TCP, and 2 of 2 without `SO_RCVBUF`.
+**Test.** `tests/bugs/sockets/slow_reader_with_own_buffer_trips_user_timeout.py` showed it in 10 of 10 runs. It passed 3 of 3 on plain TCP, and 2 of 2 without `SO_RCVBUF`.

@@ -9,4 +9,4 @@ had brought this.
 
 **Fix.** Once a thread has run a handler on its alternate stack, its short paths use the spare stack.
 
-**Test.** `tests/bugs/threads/small_alternate_stack_kills_program.py`
+**Test.** `tests/bugs/signals/small_alternate_stack_kills_program.py`

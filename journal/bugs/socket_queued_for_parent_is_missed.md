@@ -10,4 +10,4 @@ off its queue, it missed 1,000 bytes and read a clean EOF.
 **Fix.** A socket that has gone through `exec`, been passed or been taken stays on TCP for good, in every holder, and the search is gone.
 See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/socket_queued_for_parent_is_missed.py`.
+**Test.** `tests/bugs/passing/socket_queued_for_parent_is_missed.py`.

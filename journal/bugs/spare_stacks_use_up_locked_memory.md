@@ -10,4 +10,4 @@
 and the program's own mappings would fit, they are locked one by one. We rejected smaller stacks, which nested signal frames could overrun, and
 stacks that grow on demand, which kill at the limit. An `mlockall` under the program's own seccomp filter is not seen, and still counts them.
 
-**Test.** `tests/bugs/programs/spare_stacks_use_up_locked_memory.sh`
+**Test.** `tests/bugs/loader/spare_stacks_use_up_locked_memory.sh`

@@ -11,4 +11,4 @@ that its next socket overwrote. The close had also moved the socket to a new des
 
 **Fix.** A `close` or `dup2` waits until the child has done with that socket, as a read does. So the child needs no reference. The child no longer uses the session, whose number can change in the same way.
 
-**Test.** `tests/bugs/record/spawn_beside_close_leaks_connection.py`
+**Test.** `tests/bugs/fork_and_exec/spawn_beside_close_leaks_connection.py`

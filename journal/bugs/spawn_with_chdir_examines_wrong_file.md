@@ -10,4 +10,4 @@ run.
 **Fix.** `posix_spawn` is only a trigger now. If the program seems to need a route, the parent's calls are redirected, and the child's own
 `execve` chooses. That costs such a parent about a millisecond, once.
 
-**Test.** `tests/bugs/programs/spawn_with_chdir_examines_wrong_file.sh`
+**Test.** `tests/bugs/loader/spawn_with_chdir_examines_wrong_file.sh`

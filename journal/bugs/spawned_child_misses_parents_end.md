@@ -13,4 +13,4 @@ the child shares. `set_tid_address` would do that too, but must be undone by a c
 **Cost.** Two to five more system calls for each spawn. If the thread holds a robust mutex as it spawns, or a filter refuses `get_robust_list`, the child
 [goes by the id as before](robust_mutex_holder_leaves_hung_child.md).
 
-**Test.** `tests/bugs/record/spawned_child_misses_parents_end.py`
+**Test.** `tests/bugs/fork_and_exec/spawned_child_misses_parents_end.py`

@@ -9,4 +9,4 @@ kernel's until it is armed again, and each such watch kept the incoming ring shu
 
 **Fix.** One that asks for room and no bytes, on a socket that has room, no longer does. [A wider rule was wrong](armed_one_shot_sees_hand_back_as_hang_up.md). Of the tester's 19 MiB of answers, 6 KiB now come over TCP.
 
-**Test.** `tests/bugs/threads/spent_one_shot_keeps_answers_on_tcp.py`.
+**Test.** `tests/bugs/epoll/spent_one_shot_keeps_answers_on_tcp.py`.

@@ -11,4 +11,4 @@ unread bytes were lost.
 unread by then are saved, and reach the pipe by the kernel's own splice from a Unix socket, which never sleeps. See
 ../splice-goes-to-tcp.md. Saved bytes are read by one holder at a time.
 
-**Test.** `tests/bugs/hands/splice_and_new_holder_resets.py`.
+**Test.** `tests/bugs/passing/splice_and_new_holder_resets.py`.

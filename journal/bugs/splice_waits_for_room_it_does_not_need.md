@@ -10,8 +10,9 @@ So did one from a pipe at its end, which has nothing to send. On plain TCP both 
 **Cause.** A `splice` cannot be told not to sleep, and must not while bytes may have to be handed back. So `Pipe::sure_room` allows it nothing unless the socket
 polls as writable, and the guest does not notice that the pipe has ended.
 
-**Fix.** None, and the bug is open. The room could be worked out from `SO_MEMINFO`, but the kernel charges each piece an overhead that the guest cannot know.
-Too high a guess would sleep in the kernel with the turn held, and stall a hand-back. A hand-back before the call would make it fail while the agent is away.
-Giving 0 at once for an empty pipe with no writer would cure only the second case.
+**Fix.** A blocking `splice` that would pass two thirds of the send buffer has the unread bytes handed back, and is then the kernel's own call. If the agent does not do that in a second,
+the call waits as before. An empty pipe with no writer gives 0 at once.
 
-**Test.** `tests/bugs/record/splice_waits_for_room_it_does_not_need.py`
+A first version made the call again from the top after the hand-back. A differential case replaced the pipe meanwhile, and the other pipe's bytes were sent. The pipe now stays borrowed throughout.
+
+**Test.** `tests/bugs/sockets/splice_waits_for_room_it_does_not_need.py`

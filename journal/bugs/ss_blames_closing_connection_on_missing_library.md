@@ -11,4 +11,4 @@ and missing from the other.
 opened or closed. Otherwise the kernel is asked whether it has closed meanwhile. Only VMs with guests pay for that, and only for 256 sockets and
 4,096 descriptors in one listing.
 
-**Test.** `tests/bugs/operator/ss_blames_closing_connection_on_missing_library.py`
+**Test.** `tests/bugs/monitoring/ss_blames_closing_connection_on_missing_library.py`

@@ -16,4 +16,4 @@ again.
 **Cost.** A listing that meets a socket which no session reports reads up to 4,096 descriptors of idle guests. Sockets beyond those keep the old
 reason. Such a socket's line has no process id and no ring bytes until its program calls.
 
-**Test.** `tests/bugs/operator/ss_blames_idle_program_on_missing_library.py`.
+**Test.** `tests/bugs/monitoring/ss_blames_idle_program_on_missing_library.py`.

@@ -7,4 +7,4 @@ A model saw it in a Node cluster, as an independent tester. Release 0.3.0 did no
 **Fix.** Such a process calls once those sockets have made about a thousand calls. One that is started for a single short connection still saves
 the cost of a session. The reason `shared` now covers a socket that another process has held.
 
-**Test.** `tests/bugs/operator/ss_blames_passed_socket_on_missing_library.py`
+**Test.** `tests/bugs/monitoring/ss_blames_passed_socket_on_missing_library.py`

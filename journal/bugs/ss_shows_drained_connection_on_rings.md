@@ -17,4 +17,4 @@ departure where one applies, and `little_traffic` where none does.
 An end whose slot was sealed by the peer's program, in a channel that stays open, still says `shm` until its next call. The running totals are
 counted as before.
 
-**Test.** `tests/bugs/operator/ss_shows_drained_connection_on_rings.py`.
+**Test.** `tests/bugs/monitoring/ss_shows_drained_connection_on_rings.py`.

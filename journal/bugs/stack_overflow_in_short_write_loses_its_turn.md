@@ -8,4 +8,4 @@
 
 **Fix.** The entry first reads 2 KiB down that stack. If that faults, the guest's handler sends the call to the spare stack.
 
-**Test.** `tests/bugs/threads/stack_overflow_in_short_write_loses_its_turn.py`
+**Test.** `tests/bugs/signals/stack_overflow_in_short_write_loses_its_turn.py`

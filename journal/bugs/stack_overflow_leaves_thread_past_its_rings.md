@@ -11,4 +11,4 @@ every call to the kernel.
 **Fix.** The entry reads below its frame before it sets the note, for one more instruction in each call. A `SIGSEGV` that the kernel raises for want
 of room for a signal's frame is held like any other signal. An overflow that still falls inside the guest kills the process, and runs no handler.
 
-**Test.** `tests/bugs/threads/stack_overflow_leaves_thread_past_its_rings.py`
+**Test.** `tests/bugs/signals/stack_overflow_leaves_thread_past_its_rings.py`

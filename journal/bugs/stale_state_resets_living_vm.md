@@ -11,4 +11,4 @@ them to be fresh.
 which the script's argument `backup` restores, are stale all the same. There only asking each connection before it is
 reset helps.
 
-**Test.** `tests/bugs/operator/stale_state_resets_living_vm.py` shows it.
+**Test.** `tests/bugs/crashes/stale_state_resets_living_vm.py` shows it.

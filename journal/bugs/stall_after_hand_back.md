@@ -11,4 +11,4 @@ reader's kernel then counts as announced. Its sequence number is old, so the wri
 **Fix.** The agent sends the keepalive itself, from a raw socket, in every state but closed (`probe_peer` in `src/agent/repair/repair.cpp`).
 The socket knows nothing of it, so it still owes the peer its window, and announces that with the first read.
 
-**Test.** `tests/bugs/load/stall_after_hand_back.py`
+**Test.** `tests/bugs/hand_back/stall_after_hand_back.py`

@@ -10,4 +10,4 @@ socket buffers.
 **Fix.** The buffer grows only with bursts that the peer has really read. The server's peak is now 30 MiB. The guest
 also repeats its request to the agent until it sees the size, so none is lost while the agent is away. See ../upkeep.md.
 
-**Test.** `tests/bugs/debian/stalled_clients_get_server_oom_killed.py`.
+**Test.** `tests/bugs/memory/stalled_clients_get_server_oom_killed.py`.

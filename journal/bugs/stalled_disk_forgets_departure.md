@@ -13,4 +13,4 @@ a new worker found departed is swept when it returns.
 
 Two other ways lost. Refusing `depart` would let a stalled disk stop all migrations. Writing the spare at every change would leave a file behind each killed agent.
 
-**Test.** `tests/bugs/operator/stalled_disk_forgets_departure.py`
+**Test.** `tests/bugs/migration/stalled_disk_forgets_departure.py`

@@ -13,4 +13,6 @@ one file system. Each waiting answer kept its client's place at the control sock
 
 **Cost.** A VM that is added in such a stall is forgotten if the supervisor is killed before the stall ends.
 
-**Test.** `tests/bugs/fleet/stalled_spare_folder_hangs_add.py`
+**Test.** `tests/bugs/agent/stalled_spare_folder_hangs_add.py`
+
+Its script went with the spare folder: see [one-store.md](../one-store.md).

@@ -7,4 +7,4 @@ drained the other agent.
 
 **Fix.** It wins only if it differs from the environment's value.
 
-**Test.** `tests/bugs/operator/state_dir_option_loses_to_environment.py` shows it.
+**Test.** `tests/bugs/agent/state_dir_option_loses_to_environment.py` shows it.

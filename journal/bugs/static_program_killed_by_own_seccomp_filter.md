@@ -9,5 +9,5 @@
 **Fix.** Both stand aside in `handle_common_call`. The loader then still swaps the exact path `/proc/self/exe`, with no call of its own, or
 the program could not execute itself. It tries the mapping's link, which root may follow, and then the path that the program started from.
 
-**Test.** `tests/bugs/programs/static_program_killed_by_own_seccomp_filter.sh` and
+**Test.** `tests/bugs/sandboxes/static_program_killed_by_own_seccomp_filter.sh` and
 `test_a_program_with_a_filter_of_its_own_can_still_execute_itself`.

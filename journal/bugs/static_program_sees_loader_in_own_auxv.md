@@ -10,4 +10,4 @@ applet.
 **Fix.** It knows `exe` and `auxv` by their last component and inode, and answers for the vector from the program's own. We did not replace
 the kernel's copy with `PR_SET_MM_MAP`, since debuggers find the loader's list of objects through it.
 
-**Test.** `tests/bugs/programs/static_program_sees_loader_in_own_auxv.sh`
+**Test.** `tests/bugs/loader/static_program_sees_loader_in_own_auxv.sh`

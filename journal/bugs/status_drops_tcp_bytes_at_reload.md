@@ -10,4 +10,4 @@ reading was dropped.
 new worker goes on from them. The bytes in between count as UNSEEN. An orderly stop takes a last reading. The totals'
 version stays, since the new part comes after the old one and is never written to disk.
 
-**Test.** `tests/bugs/load/status_drops_tcp_bytes_at_reload.py` shows it.
+**Test.** `tests/bugs/monitoring/status_drops_tcp_bytes_at_reload.py` shows it.

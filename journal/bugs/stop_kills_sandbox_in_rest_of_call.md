@@ -10,4 +10,4 @@ lost its core just before the rest met the filter in the same way.
 
 **Fix.** The rest has the program's own number. `write` and its kin have no flag against `SIGPIPE`, so for them it stays a `sendmsg` unless the program ignores that signal.
 
-**Test.** `tests/bugs/threads/stop_kills_sandbox_in_rest_of_call.py`
+**Test.** `tests/bugs/sandboxes/stop_kills_sandbox_in_rest_of_call.py`

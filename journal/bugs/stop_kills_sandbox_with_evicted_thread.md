@@ -9,4 +9,4 @@
 **Fix.** [The rest of the write](../standing-aside.md) is now one call, which a stop ends with its count. If it has moved no byte yet, the kernel
 still [makes it again](stop_kills_sandbox_in_rest_of_call.md) under the filter.
 
-**Test.** `tests/bugs/threads/stop_kills_sandbox_with_evicted_thread.py`
+**Test.** `tests/bugs/sandboxes/stop_kills_sandbox_with_evicted_thread.py`

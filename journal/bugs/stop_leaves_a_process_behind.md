@@ -11,6 +11,6 @@ It then missed that end. We infer the reason: cgroup v1 gives a container no not
 
 **Cost.** None, since systemd waited for that process too. A supervisor that is killed still leaves its processes to systemd.
 
-**Test.** `tests/bugs/containers/stop_leaves_a_process_behind.py`
+**Test.** `tests/bugs/services/stop_leaves_a_process_behind.py`
 
 The script's first form stopped the agent ten times, and passed without the fix in 11 runs of 12. It now holds that process up for a second.

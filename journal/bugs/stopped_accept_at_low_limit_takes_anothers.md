@@ -8,4 +8,4 @@
 
 **Fix.** As for [a locked listener](stopped_accept_on_locked_listener_takes_anothers.md).
 
-**Test.** `tests/bugs/threads/stopped_accept_at_low_limit_takes_anothers.py`.
+**Test.** `tests/bugs/descriptors/stopped_accept_at_low_limit_takes_anothers.py`.

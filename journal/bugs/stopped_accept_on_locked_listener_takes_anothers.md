@@ -9,4 +9,4 @@
 **Fix.** The thread notes the number that it accepts on. A close or `dup2` of that number [dislodges
 it](../closing-under-a-call.md#accept), and waits until it has left.
 
-**Test.** `tests/bugs/threads/stopped_accept_on_locked_listener_takes_anothers.py`.
+**Test.** `tests/bugs/descriptors/stopped_accept_on_locked_listener_takes_anothers.py`.

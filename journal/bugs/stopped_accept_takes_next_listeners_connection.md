@@ -10,4 +10,4 @@ the number.
 **Fix.** In a process with several threads, the call is then made on a private copy. [A locked listener](stopped_accept_on_locked_listener_takes_anothers.md)
 needs another way. We first used a turn, in which [the call could sleep](accept_sleeps_in_turn.md).
 
-**Test.** `tests/bugs/threads/stopped_accept_takes_next_listeners_connection.py`, and `StoppedAccept.TakesNothingFromTheNextListener`.
+**Test.** `tests/bugs/descriptors/stopped_accept_takes_next_listeners_connection.py`, and `StoppedAccept.TakesNothingFromTheNextListener`.

@@ -8,4 +8,4 @@
 
 **Fix.** The gate takes no exclusive lock, and never waits for another holder.
 
-**Test.** `tests/bugs/hands/stopped_holder_blocks_the_others.py`.
+**Test.** `tests/bugs/passing/stopped_holder_blocks_the_others.py`.

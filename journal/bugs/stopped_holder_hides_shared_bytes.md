@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. Copying first and then claiming would shorten the turn, but marks have no compare-and-swap, so a
 claim needs a turn too.
 
-**Test.** `tests/bugs/threads/stopped_holder_hides_shared_bytes.py`.
+**Test.** `tests/bugs/passing/stopped_holder_hides_shared_bytes.py`.

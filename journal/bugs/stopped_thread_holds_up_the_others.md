@@ -10,4 +10,4 @@
 process's lock, and a thread can be stopped at any of those. Nobody can take over from a holder that is half way through a change. The
 C library's allocator has the same fault, and a debugger that stops all threads, as is usual, meets neither.
 
-**Test.** `tests/bugs/threads/stopped_thread_holds_up_the_others.py`.
+**Test.** `tests/bugs/sockets/stopped_thread_holds_up_the_others.py`.

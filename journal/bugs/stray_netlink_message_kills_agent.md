@@ -8,4 +8,4 @@ socket, and the worker ended at its next lookup there.
 **Fix.** Every netlink socket that asks the kernel is connected to it, so any other sender gets ECONNREFUSED. The
 script now accepts that error from its own send, and checks the same as before.
 
-**Test.** `tests/bugs/guards/stray_netlink_message_kills_agent.py` shows it.
+**Test.** `tests/bugs/isolation/stray_netlink_message_kills_agent.py` shows it.

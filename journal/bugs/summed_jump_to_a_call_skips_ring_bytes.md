@@ -11,4 +11,4 @@ named by a constant was not seen at all without that table.
 bytes to each side where there is no unwind table. Our first try took any four bytes for a constant, and a `nop` that reads as 0x401f0f took a static
 program off rings. Now the bytes must belong to a move or a sum. None of the 8,751 sites in 3,726 programs and libraries changed.
 
-**Test.** `tests/bugs/programs/summed_jump_to_a_call_skips_ring_bytes.sh`
+**Test.** `tests/bugs/loader/summed_jump_to_a_call_skips_ring_bytes.sh`

@@ -9,4 +9,4 @@
 **Fix.** Calls, `lea` targets, jump tables, symbols and stored addresses count too (`src/front/common/landings.cpp`). See [the entry on safe
 sites](../safe-sites.md).
 
-**Test.** `tests/bugs/programs/switch_case_lands_on_syscall_and_loses_bytes.sh`
+**Test.** `tests/bugs/loader/switch_case_lands_on_syscall_and_loses_bytes.sh`

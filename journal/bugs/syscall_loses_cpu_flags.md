@@ -9,5 +9,5 @@
 **Fix.** A site is patched only if every path from it sets the flags before it reads them (`flags_are_dead` in
 `src/front/common/listing.cpp`). Otherwise the process stays on TCP. See [the entry on safe sites](../safe-sites.md).
 
-**Test.** `tests/bugs/programs/syscall_loses_cpu_flags.sh`, and `Sites.AreLeftAloneIfTheFlagsAreReadAfterTheCall`. The decoder's view of
+**Test.** `tests/bugs/loader/syscall_loses_cpu_flags.sh`, and `Sites.AreLeftAloneIfTheFlagsAreReadAfterTheCall`. The decoder's view of
 flags is compared with Zydis on real code and random bytes.

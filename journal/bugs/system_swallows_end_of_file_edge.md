@@ -14,4 +14,4 @@ without `EPOLLRDHUP`, made a short read, and got no further event. A loop that r
 
 **What is left.** By the code, a wait in a hand-back can spend the edge of `EPOLLPRI` in the same way.
 
-**Test.** `tests/bugs/threads/system_swallows_end_of_file_edge.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.
+**Test.** `tests/bugs/epoll/system_swallows_end_of_file_edge.py` failed in 3 of 3 runs before the fix, and passed 15 in a row with it.

@@ -7,4 +7,4 @@ A model read it from the code, as an independent tester, and another showed it. 
 **Why it stays.** While the first host's agent is away, a quick reboot looks the same, and its partners are owed an error within 2 s. An identity of the machine's would tell the two apart,
 but clones of one image share it, and the records of 0.3.0 have no room for it. Starting the renumbered host's agent first avoids it.
 
-**Test.** `tests/bugs/fleet/taken_host_address_resets_paused_vm.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/taken_host_address_resets_paused_vm.py` shows it, and is marked as open.

@@ -13,4 +13,4 @@ memory. A holder that closes on unread ring bytes first leaves a mark, since it 
 By the code, a taker that comes between those two steps also misses a doubt about the bytes that the holder sent. It matters only if the peer then dies on
 them before its next call. It was not run, and a mark for it would cost most closes a system call.
 
-**Test.** `tests/bugs/record/taker_beside_close_skips_ring_bytes.py`
+**Test.** `tests/bugs/passing/taker_beside_close_skips_ring_bytes.py`

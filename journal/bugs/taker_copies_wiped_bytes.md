@@ -8,4 +8,4 @@
 
 **Fix.** The holder clears the size first, and the taker reads it again after the bytes.
 
-**Test.** `tests/bugs/record/taker_copies_wiped_bytes.py`
+**Test.** `tests/bugs/passing/taker_copies_wiped_bytes.py`

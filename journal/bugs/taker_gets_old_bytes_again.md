@@ -11,5 +11,5 @@ socket's cookie.
 **Fix.** A fork ends the process's rings and saves their unread bytes first, and no child maps a channel. See [the
 design](../changing-hands.md). So no slot is left to a child.
 
-**Test.** `tests/bugs/hands/taker_gets_old_bytes_again.py`. It no longer demands that the socket returns to rings after `system()`, which it
+**Test.** `tests/bugs/passing/taker_gets_old_bytes_again.py`. It no longer demands that the socket returns to rings after `system()`, which it
 now never does. It still demands unread ring bytes at the start.

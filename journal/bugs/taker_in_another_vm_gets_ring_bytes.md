@@ -8,4 +8,4 @@
 
 **Fix.** None.
 
-**Test.** `tests/bugs/record/taker_in_another_vm_gets_ring_bytes.py`.
+**Test.** `tests/bugs/passing/taker_in_another_vm_gets_ring_bytes.py`.

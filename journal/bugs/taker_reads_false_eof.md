@@ -10,4 +10,4 @@ the client's socket with `pidfd_getfd` read a clean EOF.
 **Fix.** The agent's answer says whether those are safe. A taker that has no proof within a second is in doubt, and reads a FIN as a reset.
 See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/taker_reads_false_eof.py`.
+**Test.** `tests/bugs/passing/taker_reads_false_eof.py`.

@@ -9,4 +9,4 @@ bytes, which made this common.
 
 **Fix.** The mark that shows takers the saved bytes is put back too, and the close waits a moment for a thread whose turn rests on a mark.
 
-**Test.** `tests/bugs/hands/taker_refused_after_duplicate_is_closed.py`.
+**Test.** `tests/bugs/passing/taker_refused_after_duplicate_is_closed.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The bytes are handed back at the `exec`, so the taker needs no copy.
 
-**Test.** `tests/bugs/hands/taker_refused_after_spawn.py`.
+**Test.** `tests/bugs/passing/taker_refused_after_spawn.py`.

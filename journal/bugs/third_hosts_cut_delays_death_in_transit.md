@@ -11,4 +11,4 @@ after 1.42 s. If no VM of the partner's host has a connection to that host, the 
 
 At first that worked in only half of the runs. A sweep of another peer read the answer and dropped it, and the two sweeps kept in step.
 
-**Test.** `tests/bugs/fleet/third_hosts_cut_delays_death_in_transit.py` shows it.
+**Test.** `tests/bugs/migration/third_hosts_cut_delays_death_in_transit.py` shows it.

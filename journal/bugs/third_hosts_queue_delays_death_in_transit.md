@@ -9,4 +9,4 @@ queue](../asking-the-peers-agent.md#a-vm-that-may-be-anywhere).
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
-**Test.** `tests/bugs/fleet/third_hosts_queue_delays_death_in_transit.py` shows it, and is marked as open.
+**Test.** `tests/bugs/migration/third_hosts_queue_delays_death_in_transit.py` shows it, and is marked as open.

@@ -10,4 +10,4 @@ then showed all that the silent host had ever counted as one interval's traffic.
 **Fix.** A failed sample prints its cause, and the next screen covers the gap. Only a failure of the first sample, or of the last that `--count` allows, ends
 the command with an error. Rates count only the hosts that gave both samples.
 
-**Test.** `tests/bugs/operator/top_ends_when_agent_pauses.py`, and `tests/agent/rates_test.cpp`.
+**Test.** `tests/bugs/monitoring/top_ends_when_agent_pauses.py`, and `tests/agent/rates_test.cpp`.

@@ -9,4 +9,4 @@ A model saw it once, as an independent tester.
 **Fix.** Each report has it written too. A count of over 2^48 from one mailbox is now dropped, since garbage there could make the host's
 totals wrap. A guest can still claim a plausible number, which the trust model says.
 
-**Test.** `tests/bugs/operator/totals_go_backwards.py`
+**Test.** `tests/bugs/monitoring/totals_go_backwards.py`

@@ -13,4 +13,4 @@ it is.
 A program could write its counts somewhere as it exits, but the script's programs are killed, as a crashed VM's are. Counts that survive that must live in a named file, which
 every user of the VM could write and nobody would remove.
 
-**Test.** `tests/bugs/operator/totals_miss_process_that_ends_unseen.py`
+**Test.** `tests/bugs/monitoring/totals_miss_process_that_ends_unseen.py`

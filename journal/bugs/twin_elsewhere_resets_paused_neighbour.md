@@ -13,4 +13,4 @@ the same, so that case remains; the script gives the bridge an address.
 
 The tester's own script has [a fix of its own](twin_elsewhere_resets_peer_outside_hosts_subnets.md).
 
-**Test.** `tests/bugs/fleet/twin_elsewhere_resets_paused_neighbour.py`
+**Test.** `tests/bugs/crashes/twin_elsewhere_resets_paused_neighbour.py`

@@ -17,4 +17,4 @@ since it needs a listing of every container's sockets each second, and would sti
 **Cost.** Where the host [cannot tell](nested_containers_crash_gives_default_tenant_no_error.md), the address still decides. So it does if the host
 [does not reply](host_that_stops_after_a_death_hangs_default_tenant.md). Each container's end takes one listing of its sockets, and one query for each connection to its host's address.
 
-**Test.** `tests/bugs/fleet/twin_elsewhere_resets_peer_outside_hosts_subnets.py`
+**Test.** `tests/bugs/crashes/twin_elsewhere_resets_peer_outside_hosts_subnets.py`

@@ -16,4 +16,4 @@ A second attempt found nothing else that tells the two apart once the host is si
 | A VM in a private subnet of its host stands in for nobody | Containers with routed subnets look the same, and would lose their errors |
 | Ask the twin's host about each new connection to an address that it has | Every connection between two hosts' containers would cost a query, and only programs under Nearwire tell the agent of theirs |
 
-**Test.** `tests/bugs/fleet/twins_silent_host_resets_paused_outsider.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/twins_silent_host_resets_paused_outsider.py` shows it, and is marked as open.

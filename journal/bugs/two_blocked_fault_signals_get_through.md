@@ -9,4 +9,4 @@ opened, so the outer one took its signal for allowed.
 
 **Fix.** A handler that has interrupted another only puts its own signal back. The outermost one closes both.
 
-**Test.** `tests/bugs/suites/two_blocked_fault_signals_get_through.sh`
+**Test.** `tests/bugs/signals/two_blocked_fault_signals_get_through.sh`

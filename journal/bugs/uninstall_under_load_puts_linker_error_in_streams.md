@@ -14,4 +14,4 @@ of an earlier release, and files that are removed by hand can still bring the co
 
 **Cost.** An uninstall takes 3 s longer, and each `exec` makes one or two more calls to `fstatat`.
 
-**Test.** `tests/bugs/operator/uninstall_under_load_puts_linker_error_in_streams.py`
+**Test.** `tests/bugs/upgrades/uninstall_under_load_puts_linker_error_in_streams.py`

@@ -10,4 +10,4 @@
 constants. Other code is searched in memory, and any `syscall` in it keeps the process on TCP. That also settles the lead that a file with
 no section headers could have its constants patched.
 
-**Test.** `tests/bugs/programs/unrecognised_go_program_corrupts_stacks.sh`
+**Test.** `tests/bugs/loader/unrecognised_go_program_corrupts_stacks.sh`

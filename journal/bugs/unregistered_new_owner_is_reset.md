@@ -8,4 +8,4 @@ agent.
 **Fix.** The question is now a keepalive. [A socket is reset only when its own connection stays
 silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/unregistered_new_owner_is_reset.py` shows it.
+**Test.** `tests/bugs/crashes/unregistered_new_owner_is_reset.py` shows it.

@@ -6,4 +6,4 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Fix.** A claimed socket is reset only after 1.1 s of its own silence, while its VM has a carrier.
 
-**Test.** `tests/bugs/fleet/unrelated_exit_cuts_paused_readers_tail.py`
+**Test.** `tests/bugs/crashes/unrelated_exit_cuts_paused_readers_tail.py`

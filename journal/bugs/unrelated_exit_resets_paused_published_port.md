@@ -9,4 +9,4 @@ on another host was reset.
 
 **Fix.** That was undone. [A crash behind a published port](published_container_crash_gives_no_error.md) now counts only for its own connections.
 
-**Test.** `tests/bugs/fleet/unrelated_exit_resets_paused_published_port.py`
+**Test.** `tests/bugs/networks/unrelated_exit_resets_paused_published_port.py`

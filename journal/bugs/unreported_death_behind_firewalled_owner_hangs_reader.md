@@ -9,4 +9,4 @@ the challenges.
 the socket is older than the new owner, it answers no keepalive or plea, and the address answers pings or other connections. A pause or a cut fails the last.
 The same now ends a socket whose peer was reset in a partition. An owner that drops pings too still gives no error.
 
-**Test.** `tests/bugs/fleet/unreported_death_behind_firewalled_owner_hangs_reader.py`
+**Test.** `tests/bugs/networks/unreported_death_behind_firewalled_owner_hangs_reader.py`

@@ -6,4 +6,4 @@ A model showed it, as what is left of [the same with a firewall](unreported_deat
 
 **Why it stays.** [A miss alone](query_resets_sandboxed_peer.md) has reset sound connections, and a living peer that is paused is as silent. `--pid` or `vm remove --crashed` avoids it.
 
-**Test.** `tests/bugs/fleet/unreported_death_behind_silent_owner_hangs_reader.py` shows it, and is marked as open.
+**Test.** `tests/bugs/crashes/unreported_death_behind_silent_owner_hangs_reader.py` shows it, and is marked as open.

@@ -16,4 +16,4 @@ This replaces the rule that an end counted as seen for 2 s after the last pulse.
 
 **What is left.** A process that started after the last pulse cannot be told from a next run, so its partners wait for `vm remove --crashed`.
 
-**Test.** `tests/bugs/fleet/unseen_crash_spares_frozen_programs.py`, also with `killed` and `frozen`.
+**Test.** `tests/bugs/crashes/unseen_crash_spares_frozen_programs.py`, also with `killed` and `frozen`.

@@ -8,4 +8,4 @@ addresses were taken for proof.
 
 **Fix.** [Sequence numbers prove a pair](../proving-a-pair.md).
 
-**Test.** `tests/bugs/guards/unseen_nat_crosses_connections.py` shows it.
+**Test.** `tests/bugs/networks/unseen_nat_crosses_connections.py` shows it.

@@ -9,4 +9,4 @@ After a seccomp filter, it missed the unread ring bytes in silence.
 
 **Fix.** It sees to all its sockets, as the child of a fork does. After a filter they all stay on TCP, since no later copy can be seen.
 
-**Test.** `tests/bugs/record/unshare_before_dup_resets_heir.py`
+**Test.** `tests/bugs/fork_and_exec/unshare_before_dup_resets_heir.py`

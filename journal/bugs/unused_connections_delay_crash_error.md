@@ -11,4 +11,4 @@ cores the last error came after 2.0 to 2.3 s, and after 1.3 s before that fix.
 
 **Cost.** None.
 
-**Test.** `tests/bugs/fleet/unused_connections_delay_crash_error.py`
+**Test.** `tests/bugs/crashes/unused_connections_delay_crash_error.py`

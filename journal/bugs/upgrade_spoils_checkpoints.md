@@ -10,10 +10,9 @@ A model found it, as an independent tester.
 need one, another host would lack them, and 0.3.0's containers have the old path. The failure is visible, and the image restores once its
 release is installed again.
 
-The runtime could also copy its files into each image, and mount those at the restore. That would help only checkpoints that this release makes, would
-run programs from an image as Nearwire's own, and needs a folder that outlives the image. [The other order of events](checkpoint_after_upgrade_loses_container.md) lost
+From 0.5.0 on, [each image carries its library](../moving-by-criu.md#another-build), so only older checkpoints are spoiled. [The other order of events](checkpoint_after_upgrade_loses_container.md) lost
 the container for good, and is now refused.
 
 No change to this release can pass the script. The image leaves out the library's clean pages, 0.3.0 made no copy of them, and the upgrade has replaced the only one before any code of this release runs.
 
-**Test.** `tests/bugs/debian/upgrade_spoils_checkpoints.py`
+**Test.** `tests/bugs/upgrades/upgrade_spoils_checkpoints.py`

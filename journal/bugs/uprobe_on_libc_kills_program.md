@@ -11,4 +11,4 @@ when it is removed. By reading, on the 39 functions that begin with the call's n
 only two bytes of room, which take a short jump to padding. See [the entry on safe sites](../safe-sites.md). A probe in the middle of a
 function can still lie in a room.
 
-**Test.** `tests/bugs/programs/uprobe_on_libc_kills_program.sh`, and `Sites.LeaveAFunctionsFirstInstructionInPlace`.
+**Test.** `tests/bugs/loader/uprobe_on_libc_kills_program.sh`, and `Sites.LeaveAFunctionsFirstInstructionInPlace`.

@@ -9,4 +9,4 @@ read `ECONNRESET`.
 
 **Fix.** Unread bytes are handed back before `unshare`, `setns` or `clone` changes the user namespace, as they were for the network's.
 
-**Test.** `tests/bugs/hands/user_namespace_resets_connection.py`.
+**Test.** `tests/bugs/sandboxes/user_namespace_resets_connection.py`.

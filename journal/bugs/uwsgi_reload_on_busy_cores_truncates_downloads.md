@@ -10,4 +10,8 @@ The client sees each cut, since the body is shorter than its `Content-Length`.
 
 **Fix.** None was tried.
 
-**Test.** `tests/bugs/programs/uwsgi_reload_on_busy_cores_truncates_downloads.sh` is marked as open.
+**Test.** `tests/bugs/sockets/uwsgi_reload_on_busy_cores_truncates_downloads.sh` is marked as open.
+
+**A later look.** The earlier bug's script once failed beside this one's busy loops. It had one cut in 524 responses, and uWSGI logged one interrupted `poll`, so uWSGI gave that response up.
+A small server then sent 3 MB twelve times on each of 25 connections, on two cores with three busy loops. On TCP it waited in 25 first responses, 18 second ones and 2 later ones, for 86 ms in all.
+Under Nearwire the figures were 24, 15 and 1, and 157 ms. A run of an earlier build had 124 ms on TCP and 77 ms under Nearwire. So both wait while a new connection's buffer grows, and a reload can cut either.

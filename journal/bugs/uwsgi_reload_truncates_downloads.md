@@ -9,4 +9,4 @@ often did.
 
 **Fix.** The hold is deleted (../no-hold.md), so every `EAGAIN` and every edge after one is the kernel's own.
 
-**Test.** `tests/bugs/programs/uwsgi_reload_truncates_downloads.sh`. [On busy cores](uwsgi_reload_on_busy_cores_truncates_downloads.md) a difference remains.
+**Test.** `tests/bugs/sockets/uwsgi_reload_truncates_downloads.sh`. [On busy cores](uwsgi_reload_on_busy_cores_truncates_downloads.md) a difference remains.

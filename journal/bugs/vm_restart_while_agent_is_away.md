@@ -8,4 +8,4 @@ the agent's return.
 
 **Fix.** [A socket is reset only when its own connection stays silent](../asking-before-a-reset.md).
 
-**Test.** `tests/bugs/fleet/vm_restart_while_agent_is_away.py` shows it.
+**Test.** `tests/bugs/crashes/vm_restart_while_agent_is_away.py` shows it.

@@ -11,4 +11,4 @@ and finds the host silent, but its programs' connections to the new VM get no er
 keeps its connections. Resetting every connection to a silent, unknown address after a host's death would break those. With a third host whose agent
 runs, the news does come (`reload_stops_news_of_dead_host.py`).
 
-**Test.** `tests/bugs/fleet/vm_unknown_to_every_running_agent.py`, which is expected to fail.
+**Test.** `tests/bugs/crashes/vm_unknown_to_every_running_agent.py`, which is expected to fail.

@@ -9,4 +9,4 @@ The packaged unit's limit is far higher.
 
 **Fix.** A VM that would reach into the reserved quarter is refused.
 
-**Test.** `tests/bugs/operator/vms_use_up_the_agents_open_files.py`
+**Test.** `tests/bugs/agent/vms_use_up_the_agents_open_files.py`

@@ -9,7 +9,7 @@
 
 **Fix.** An error or a hang-up on a socket that may have had a hand-back is asked about again, whether its watch is the guest's or has become the kernel's.
 
-**What is left.** The event still passes if another thread has deleted the registration by then, or if another registration has the same data. The tester's program, which
+**What is left.** The event still passed ([until later](deleted_watch_shows_hand_back_as_hang_up.md)) if another thread had deleted the registration by then, or if another registration has the same data. The tester's program, which
 deletes at once, got 19 such events in 1,200 connections on overloaded cores. With 60 ms before each deletion it got none in 780, against 27 in 390 before the fix.
 
-**Test.** `tests/bugs/threads/waiter_sees_hand_back_as_hang_up.py`.
+**Test.** `tests/bugs/hand_back/waiter_sees_hand_back_as_hang_up.py`.

@@ -9,4 +9,4 @@
 **Fix.** None, and the bug is open. A placeholder would cost two system calls for each connection, and another thread could take its
 number in the moment between its close and the `accept`.
 
-**Test.** `tests/bugs/threads/waiting_accept_reserves_no_number.py`.
+**Test.** `tests/bugs/descriptors/waiting_accept_reserves_no_number.py`.

@@ -7,4 +7,4 @@ non-blocking connect got.
 
 **Fix.** It does so for connect too.
 
-**Test.** `tests/bugs/fleet/waiting_connect_gets_econnaborted.py` shows it.
+**Test.** `tests/bugs/crashes/waiting_connect_gets_econnaborted.py` shows it.

@@ -10,4 +10,4 @@ not been traced.
 
 **Fix.** None was built.
 
-**Test.** `tests/bugs/fleet/walled_successor_delays_many_errors.py` is expected to fail, though a fast machine may pass it.
+**Test.** `tests/bugs/networks/walled_successor_delays_many_errors.py` is expected to fail, though a fast machine may pass it.

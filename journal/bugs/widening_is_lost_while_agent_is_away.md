@@ -8,4 +8,4 @@
 
 **Fix.** The request stays with the socket. It is sent as news, again in a new session, and each second by a blocked write.
 
-**Test.** `tests/bugs/record/widening_is_lost_while_agent_is_away.py`.
+**Test.** `tests/bugs/memory/widening_is_lost_while_agent_is_away.py`.

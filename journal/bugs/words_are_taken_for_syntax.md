@@ -14,4 +14,4 @@ and does nothing for `++`. The hooks refuse an empty name, namespace or folder.
 
 **Cost.** `--port '[80,443]'` and `--pid 0x10` worked by accident, and are now refused with their cause. An address may still have brackets, and a number the spaces that `ps` pads it with. A first version refused those.
 
-**Test.** `tests/bugs/operator/words_are_taken_for_syntax.py`
+**Test.** `tests/bugs/agent/words_are_taken_for_syntax.py`

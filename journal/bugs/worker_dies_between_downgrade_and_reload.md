@@ -12,4 +12,4 @@ program. A worker says farewell on its tether, because a stuck thread can keep i
 
 A supervisor of an earlier release cannot be mended, and a new supervisor is always the program on disk. In both cases 0.2.0 still refuses the departure.
 
-**Test.** `tests/bugs/operator/worker_dies_between_downgrade_and_reload.py`
+**Test.** `tests/bugs/upgrades/worker_dies_between_downgrade_and_reload.py`

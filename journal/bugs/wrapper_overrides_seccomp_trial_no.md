@@ -8,4 +8,4 @@
 
 **Fix.** The container's `no` stays. [The entry on entry points](../entry-points.md) has the rule.
 
-**Test.** `tests/bugs/containers/wrapper_overrides_seccomp_trial_no.py`
+**Test.** `tests/bugs/sandboxes/wrapper_overrides_seccomp_trial_no.py`

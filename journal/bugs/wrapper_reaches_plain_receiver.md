@@ -10,4 +10,4 @@ whose first read failed.
 **Fix.** None was found. The other choice is to reset the connection for every holder. The wrapper fails as visibly, and costs the others
 nothing. A sender that waited for the agent without limit would hang in a VM that has none.
 
-**Test.** `tests/bugs/hands/wrapper_reaches_plain_receiver.py`. It is expected to fail.
+**Test.** `tests/bugs/passing/wrapper_reaches_plain_receiver.py`. It is expected to fail.

@@ -8,7 +8,7 @@ A level-triggered loop spins until the ACK comes. No byte is lost.
 **Cause.** A socket counts as writable whenever its outgoing ring runs. That needs the reader to have read all TCP bytes, but only their ACK frees the kernel's send buffer.
 If the ACK is late, a write that finds the ring full spills into a buffer that is still full.
 
-**Fix.** None, and the bug is open. After a spill, a running ring could count only once the kernel has said `POLLOUT` again. That changes the short path of every wait
-and the rule by which epoll leaves the kernel unasked, and there was no time to test it.
+**Fix.** A running ring vouches for room only if the kernel has called the socket writable since it was last written to. A write then succeeds one way or the other.
+That costs one `poll` after a spill. Asking the kernel whenever the ring is over half full would have needed no flag, but misses an empty pool.
 
-**Test.** `tests/bugs/record/writable_on_ring_then_eagain.py` drops the ACKs by a rule. It showed the bug in 15 of 15 runs.
+**Test.** `tests/bugs/epoll/writable_on_ring_then_eagain.py` drops the ACKs by a rule. It showed the bug in 15 of 15 runs.

@@ -13,4 +13,4 @@ TCP loses that write too, but its read gives the end of file. A running agent se
 `TCP_INFO` dates the FIN only to a tick of up to 10 ms, which is wider than the window. So the error is the safe answer, and a true one: the
 bytes were lost, and TCP gives the same if the peer dies a moment later.
 
-**Test.** `tests/bugs/record/write_after_killed_peers_fin_reads_reset.py`, which is expected to fail.
+**Test.** `tests/bugs/sockets/write_after_killed_peers_fin_reads_reset.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** The same: such a process is never redirected.
 
-**Test.** `tests/bugs/containers/write_fails_when_seccomp_refuses_sendto.py`
+**Test.** `tests/bugs/sandboxes/write_fails_when_seccomp_refuses_sendto.py`

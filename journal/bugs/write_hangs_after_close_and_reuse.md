@@ -9,5 +9,5 @@ never returned.
 
 **Fix.** In a process with several threads, such a poll looks again each second. See ../closing-under-a-call.md.
 
-**Test.** `tests/bugs/sockets/write_hangs_after_close_and_reuse.py`.
+**Test.** `tests/bugs/descriptors/write_hangs_after_close_and_reuse.py`.
 `Writing.AWriteThatWaitsOnUnreadBytesOutlastsTheReuseOfItsNumber` has the second case.

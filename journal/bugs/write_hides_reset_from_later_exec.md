@@ -8,4 +8,4 @@
 
 **Fix.** A hand-over looks for that mark too, and hands the error back.
 
-**Test.** `tests/bugs/threads/write_hides_reset_from_later_exec.py`
+**Test.** `tests/bugs/fork_and_exec/write_hides_reset_from_later_exec.py`

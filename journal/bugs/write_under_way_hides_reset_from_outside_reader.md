@@ -14,4 +14,4 @@ program on TCP. [A reader can still get in between](outside_reader_overtakes_sta
 
 A hand-back could put the true error back, but would rebuild the socket under a reader that heeds no gate. A disconnect empties the queue.
 
-**Test.** `tests/bugs/threads/write_under_way_hides_reset_from_outside_reader.py`.
+**Test.** `tests/bugs/passing/write_under_way_hides_reset_from_outside_reader.py`.

@@ -9,5 +9,5 @@ peer had read everything and closed. One outside Nearwire got that error at once
 
 **Fix.** The writer [sends its ring's last byte over TCP](../the-last-byte.md), so that the peer's kernel tells a death from a close.
 
-**Test.** `tests/bugs/hands/writers_exec_turns_clean_close_into_reset.py`, and
+**Test.** `tests/bugs/fork_and_exec/writers_exec_turns_clean_close_into_reset.py`, and
 `test_a_writer_that_is_killed_with_its_last_byte_in_hand_leaves_a_reset` in `tests/differential/test_absent_agent.py`.

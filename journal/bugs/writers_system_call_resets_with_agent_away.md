@@ -9,4 +9,4 @@
 **Fix.** It waits a second at most, and the socket is then in doubt. The writer keeps its slot, and the next program's guest reads a FIN as
 a reset until there is proof. See [the design](../changing-hands.md).
 
-**Test.** `tests/bugs/hands/writers_system_call_resets_with_agent_away.py`.
+**Test.** `tests/bugs/fork_and_exec/writers_system_call_resets_with_agent_away.py`.

@@ -16,4 +16,4 @@ We then [looked for the same mistake elsewhere](calls_mind_upper_bits_of_ints.md
 
 **Cost.** None.
 
-**Test.** `tests/bugs/record/writev_count_with_upper_bits_skips_ring.py`
+**Test.** `tests/bugs/sockets/writev_count_with_upper_bits_skips_ring.py`

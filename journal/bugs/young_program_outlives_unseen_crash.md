@@ -11,4 +11,4 @@ supervisor may start both runs. Of the two mistakes, this one harms no healthy c
 
 Only a watcher that outlives the agent could record the time of death, and that would be an agent with absences of its own.
 
-**Test.** `tests/bugs/operator/young_program_outlives_unseen_crash.py`, which is expected to fail.
+**Test.** `tests/bugs/crashes/young_program_outlives_unseen_crash.py`, which is expected to fail.

@@ -9,4 +9,4 @@ with a timeout of 0 returned nothing. A later call reported the byte. No `poll`,
 
 **Fix.** None, and the bug is open. A wait could ask the kernel again when it finds that another holder has taken the last saved byte. That has not been tried.
 
-**Test.** `tests/bugs/threads/zero_wait_beside_childs_exec_misses_byte.py` showed it in 20 of 20 runs.
+**Test.** `tests/bugs/epoll/zero_wait_beside_childs_exec_misses_byte.py` showed it in 20 of 20 runs.

@@ -10,5 +10,5 @@
 
 **Cost.** It is in [that entry](zero_wait_misses_unread_byte.md).
 
-**Test.** `tests/bugs/threads/zero_wait_beside_hand_back_misses_byte.py` stops the waiting thread between the two steps. Before the fix, `poll` and `select` missed the byte in every run.
+**Test.** `tests/bugs/hand_back/zero_wait_beside_hand_back_misses_byte.py` stops the waiting thread between the two steps. Before the fix, `poll` and `select` missed the byte in every run.
 Its case with epoll passed then too.

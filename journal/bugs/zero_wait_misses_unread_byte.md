@@ -19,4 +19,4 @@ A wait that is about to return nothing compares the count with what had been hea
 - Nor does the poll that Go's scheduler makes between goroutines, while it leaves the kernel unasked.
 - A hand-back by another process is not counted.
 
-**Test.** `tests/bugs/threads/zero_wait_misses_unread_byte.py` failed in 3 of 5 runs before the fix, and passed 20 in a row with it.
+**Test.** `tests/bugs/epoll/zero_wait_misses_unread_byte.py` failed in 3 of 5 runs before the fix, and passed 20 in a row with it.

@@ -1,7 +1,7 @@
 // The per-host agent is a supervisor, which does next to nothing, and a worker that it replaces whenever it
 // dies, is paused or hangs. SIGHUP replaces the worker too, with the configuration file and the program as
-// they now are on disk. Rings run on through all of those. SIGTERM sends every connection back to TCP and
-// stops both.
+// they now are on disk. Rings run on through all of those. SIGTERM stops both, and leaves the rings for an
+// agent that starts soon. SIGINT first sends every connection back to TCP.
 #pragma once
 
 #include "agent/daemon/settings.hpp"

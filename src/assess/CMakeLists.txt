@@ -1,3 +1,3 @@
-add_library(nearwire_assess STATIC assess.cpp census.cpp)
-target_link_libraries(nearwire_assess PUBLIC nearwire_sockets)
+add_library(nearwire_assess STATIC assess.cpp census.cpp usage.cpp)
+target_link_libraries(nearwire_assess PUBLIC nearwire_sockets nearwire_traffic)
 target_link_libraries(nearwire_parts INTERFACE nearwire_assess)

@@ -1,10 +1,13 @@
 #include "assess/assess.hpp"
 
 #include <array>
+#include <future>
 #include <map>
 #include <thread>
 
+#include "assess/usage.hpp"
 #include "sockets/traffic.hpp"
+#include "traffic/services.hpp"
 
 namespace nearwire::assess {
 namespace {
@@ -34,10 +37,12 @@ struct Unseen {
   uint64_t connections = 0;
 };
 
+using Programs = std::unordered_map<uint64_t, std::string>;  // by inode
+
 struct Record {
   std::map<uint64_t, End> ends;  // by cookie
   std::map<const Place*, Unseen> unseen;
-  std::unordered_map<uint64_t, std::string> programs;  // by inode
+  Programs programs;
   double seconds = 0;
 
   [[nodiscard]] bool has_closed(const End& end) const { return end.open_at < seconds; }
@@ -55,25 +60,33 @@ void take_reading(const Place& place, sockets::TrafficReader& reader, Record& re
   }
 }
 
+// A search can take seconds on a host with many descriptors, and the readings must not wait for it.
+Programs search_for_programs(std::future<void> end) {
+  Programs programs;
+  add_programs(programs);
+  for (bool more = true; more; add_programs(programs))
+    more = end.wait_for(kBetweenSearches) == std::future_status::timeout;
+  return programs;
+}
+
 Record watch(const std::vector<Place>& places, std::chrono::duration<double> length) {
   std::vector<sockets::TrafficReader> readers;
   readers.reserve(places.size());
   for (const Place& place : places) readers.emplace_back(place.netns.get());
   Record record;
+  std::future<Programs> programs;
+  std::promise<void> end;  // It is destroyed first, so an error ends the search too.
+  programs = std::async(std::launch::async, search_for_programs, end.get_future());
   const auto began = Clock::now();
-  Clock::time_point next_search;
   for (bool more = true; more;) {
-    const auto now = Clock::now();
-    record.seconds = std::chrono::duration<double>(now - began).count();
+    record.seconds = std::chrono::duration<double>(Clock::now() - began).count();
     more = record.seconds < length.count();
     for (size_t index = 0; index < places.size(); ++index)
       take_reading(places[index], readers[index], record);
-    if (now >= next_search || !more) {
-      add_programs(record.programs);
-      next_search = Clock::now() + kBetweenSearches;
-    }
     if (more) std::this_thread::sleep_for(kBetweenReadings);
   }
+  end.set_value();
+  record.programs = programs.get();
   return record;
 }
 
@@ -179,10 +192,45 @@ json ranked(const Pairs& pairs, const Amount& whole) {
   return list;
 }
 
+// What a place sends and receives, in a second.
+struct Load {
+  traffic::Sent all;
+  traffic::Sent for_rings;
+};
+
+traffic::Sent per_second(const Amount& sent, uint32_t segment_bytes, const Record& record) {
+  return traffic::Sent{static_cast<double>(sent.bytes), sockets::messages_in(sent, segment_bytes)} *
+         (1 / record.seconds);
+}
+
+json forecast(const Record& record, std::map<const Place*, Load>& loads,
+              std::map<ino_t, traffic::Usage> usages) {
+  traffic::SavingsByService savings;
+  double cores = 0;
+  double kernel_cores = 0;
+  for (const auto& [place, unseen] : record.unseen) {
+    if (!place->is_vm) continue;
+    const traffic::Usage& usage = usages[inode_of_netns(place->netns.get())];
+    cores += usage.cores;
+    kernel_cores += usage.kernel_cores;
+    Load& load = loads[place];
+    load.all += per_second(unseen.sent, sockets::kUsualSegmentBytes, record) * 2;
+    traffic::Saving saving = traffic::Forecast(usage, load.all).on_rings(load.for_rings);
+    saving +=
+        traffic::Forecast::of_short_connections(static_cast<double>(unseen.connections) / record.seconds);
+    savings.add(place->name, load.for_rings.messages, saving);
+  }
+  json report = savings.json();
+  report.update({{"cores", cores}, {"kernel_cores", kernel_cores}});
+  return report;
+}
+
 }  // namespace
 
 json assess(const std::vector<Place>& places, std::chrono::duration<double> length) {
+  const ProcessReading processes = read_processes();
   Record record = watch(places, length);
+  auto usages = usage_between(processes, read_processes());
   attribute_unseen(record);
   const Peers peers(record);
   const auto party_of = [&](const End& end) {
@@ -193,11 +241,18 @@ json assess(const std::vector<Place>& places, std::chrono::duration<double> leng
   for (const auto& [place, unseen] : record.unseen) whole += unseen.sent;
   std::map<std::string, Amount> classes{{"rings", {}}, {"remote", {}}, {"host", {}}, {"short", whole}};
   Pairs pairs;
+  std::map<const Place*, Load> loads;
   for (const auto& [cookie, end] : record.ends) {
     const End* peer = peers.of(end);
     const std::string kind = class_of(end, peer);
     classes[kind] += end.sent;
     whole += end.sent;
+    // A peer elsewhere is taken to send as much as it is sent.
+    const traffic::Sent sent = per_second(end.sent, end.latest.segment_bytes, record);
+    for (const Place* place : {end.place, peer != nullptr ? peer->place : end.place}) {
+      loads[place].all += sent;
+      if (kind == "rings") loads[place].for_rings += sent;
+    }
     if (kind != "rings") continue;
     Pair& pair = pairs[std::minmax(party_of(end), party_of(*peer))];
     pair.sent += end.sent;
@@ -207,6 +262,7 @@ json assess(const std::vector<Place>& places, std::chrono::duration<double> leng
               {"vms", std::ranges::count(places, true, &Place::is_vm)},
               {"pairs", ranked(pairs, whole)}};
   for (const auto& [kind, amount] : classes) report["classes"][kind] = shares_of(amount, whole);
+  report.update(forecast(record, loads, std::move(usages)));
   return report;
 }
 

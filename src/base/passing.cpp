@@ -1,5 +1,7 @@
 #include "base/passing.hpp"
 
+#include <poll.h>
+
 #include <array>
 #include <cstring>
 
@@ -10,6 +12,11 @@ namespace {
 
 struct alignas(cmsghdr) ControlBuffer : std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> {};
 
+bool has_hung_up(int socket) {
+  pollfd state{socket, POLLRDHUP, 0};
+  return poll(&state, 1, 0) == 1;
+}
+
 // `is_cut` is set if some descriptors did not come.
 ssize_t receive(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors, int flags,
                 size_t most, bool& is_cut) {
@@ -19,8 +26,14 @@ ssize_t receive(int socket, std::span<std::byte> message, std::vector<Descriptor
   header.msg_iov = &data;
   header.msg_iovlen = 1;
   header.msg_control = control.data();
-  header.msg_controllen = CMSG_LEN(most * sizeof(int));
-  const ssize_t size = recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC);
+  const auto ask = [&] {
+    header.msg_controllen = CMSG_LEN(most * sizeof(int));
+    return recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC);
+  };
+  ssize_t size = ask();
+  // Linux looks at a SOCK_SEQPACKET's queue and only then for its end, so it misses a last message that comes
+  // in between. Once the end is there, nothing more can come.
+  if (size == 0 && header.msg_controllen == 0 && has_hung_up(socket)) size = ask();
   if (size < 0) return size;
   is_cut = (header.msg_flags & MSG_CTRUNC) != 0;
   for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 #include <string>
-#include <thread>
 #include <utility>
+
+#include "base/jobs.hpp"
 
 namespace nearwire::base {
 namespace {
@@ -32,17 +34,11 @@ bool Standstill::look_at(pid_t thread) {
 
 void run_until_standstill(std::packaged_task<void()> task) {
   const std::future<void> ended = task.get_future();
-  std::promise<pid_t> started;
-  std::future<pid_t> id = started.get_future();
-  std::thread runner([task = std::move(task), started = std::move(started)]() mutable {
-    started.set_value(gettid());
-    task();
-  });
-  const pid_t thread = id.get();
+  const auto thread = std::make_shared<std::atomic<pid_t>>();
+  JobQueue().add([task = std::move(task), thread]() mutable { *thread = gettid(), task(); });
   for (Standstill standstill; ended.wait_for(Standstill::kBetweenLooks) != std::future_status::ready;) {
-    if (standstill.look_at(thread)) return runner.detach();
+    if (*thread == 0 ? JobQueue::lacks_threads() : standstill.look_at(*thread)) return;
   }
-  runner.join();
 }
 
 }  // namespace nearwire::base

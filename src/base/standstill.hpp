@@ -1,6 +1,6 @@
 // Calls that a stalled disk or somebody's lock can stop for any time, and that nothing can interrupt.
 //
-// Such a call is made on a thread of its own, and the caller waits while that thread works or waits for a
+// Such a call is a job (jobs.hpp), and the caller waits while the job's thread works or waits for a
 // core. A time limit could not tell a busy machine from a stall.
 #pragma once
 

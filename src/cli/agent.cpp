@@ -3,10 +3,12 @@
 #include <thread>
 
 #include "agent/daemon/succession.hpp"
+#include "agent/inside/inner_agent.hpp"
 #include "base/error.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
 #include "control/client.hpp"
+#include "control/status.hpp"
 
 namespace nearwire::cli {
 namespace {
@@ -36,8 +38,7 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
   return command;
 }
 
-// True if the program on disk has read the settings itself. A worker of an earlier release does not ask it.
-bool replace_worker(const control::Client& agent) {
+void reload(const control::Client& agent) {
   const uint64_t restarts = agent.status().at("restarts");
   const json answer = agent.call("reload");
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
@@ -55,20 +56,13 @@ bool replace_worker(const control::Client& agent) {
       base::fail("the agent could not start with the new configuration, and has kept the old: see its log");
     }
   }
-  return answer.value("checked", false);
-}
-
-void reload(const control::Client& agent) {
-  // The first worker after an upgrade has the earlier release's defaults.
-  if (!replace_worker(agent)) replace_worker(agent);
 }
 
 // Not an error, since a switch may be set before its VM arrives. But a misspelt name must not pass for done.
 void warn_of_absent(const control::Client& agent, const std::vector<std::string>& names) {
   const json status = agent.status();
   for (const std::string& name : names) {
-    if (std::ranges::any_of(status.at("vms"), [&](const json& vm) { return vm.at("name") == name; }))
-      continue;
+    if (control::has_vm(status, name)) continue;
     fmt::print(stderr, "nearwire: {} has no VM named {} now; the switch holds for one that comes\n",
                status.at("host").get<std::string>(), name);
   }
@@ -139,7 +133,8 @@ const Command kAgent([](CLI::App& nearwire) {
   const CLI::Option* name =
       command->add_option("--name", "This host's name (default: the machine's)")->type_name("HOST");
   const CLI::Option* budget =
-      command->add_option("--budget", "The most shared memory (default: 256MiB)")->type_name("SIZE");
+      command->add_option("--budget", "The most shared memory (default: auto, from 256MiB to 1GiB)")
+          ->type_name("SIZE");
   command->add_option("--set", invocation->overrides, "Override a setting")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
@@ -147,6 +142,9 @@ const Command kAgent([](CLI::App& nearwire) {
   const CLI::Option* worker = command->add_flag("--worker")->group("");
   command->require_subcommand(0, 1);
   add_operations(*command);
+  command->add_subcommand("inside", "Run the agent inside a VM under QEMU (experimental)")->callback([] {
+    agent::inside::serve("/run/nearwire-inside");
+  });
   command->callback([=] {
     if (!command->get_subcommands().empty()) return;
     if (*worker) agent::work();

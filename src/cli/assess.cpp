@@ -1,12 +1,11 @@
 #include "assess/assess.hpp"
 
-#include <sys/resource.h>
-
 #include <iostream>
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
-#include "cli/table.hpp"
+#include "cli/descriptors.hpp"
+#include "cli/traffic_tables.hpp"
 
 namespace nearwire::cli {
 namespace {
@@ -50,16 +49,16 @@ std::string report_text(const json& report) {
   }
   if (!pairs.empty()) text += '\n' + table_text(rows, "<<<<>>>>>");
   if (pairs.size() > kMostPairs) text += fmt::format("--json lists all {} pairs.\n", pairs.size());
-  return text;
+  const traffic::Saving saving = report.at("cores_saved");
+  text += fmt::format("\nThese VMs use {:.2f} cores, of which Nearwire would save {}.{}\n",
+                      report.at("cores").get<double>(), saving.text(),
+                      saving.low < 0 ? " Below zero, it would cost more than it saves." : "");
+  return report.at("services").empty() ? text : text + '\n' + table_of_savings(report.at("services")).text();
 }
 
 void run(const Options& options) {
   if (geteuid() != 0) base::fail("only root may look into other network namespaces");
-  // Each namespace takes two descriptors.
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_limit_on_descriptors();  // each namespace takes two
   const auto places =
       options.namespaces.empty() ? assess::places_on_this_machine() : assess::places_at(options.namespaces);
   const json report = assess::assess(places, std::chrono::duration<double>(options.seconds));

@@ -26,8 +26,11 @@ const Command kDoctor([](CLI::App& nearwire) {
   const CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
   const auto config_file = std::make_shared<std::string>();
   command->add_option("--config", *config_file, "The agent's TOML file, if not the default one");
+  const CLI::Option* inside =
+      command->add_flag("--inside")
+          ->description("Check this VM as a guest, even if it has nothing of one yet");
   command->callback([=, agents = AgentChoice(*command)] {
-    const auto findings = doctor::examine(*config_file, agents.folders());
+    const auto findings = doctor::examine(*config_file, agents.folders(), inside->count() > 0);
     const bool ok = std::ranges::count(findings, doctor::Outcome::kFailed, &doctor::Finding::outcome) == 0;
     const json report{{"ok", ok}, {"checks", findings}};
     std::cout << (*as_json ? report.dump(2, ' ', false, json::error_handler_t::replace) + '\n'

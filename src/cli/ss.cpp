@@ -1,7 +1,10 @@
+#include <sched.h>
+
 #include <iostream>
 
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
+#include "cli/forked_children.hpp"
 #include "cli/table.hpp"
 #include "control/status.hpp"
 
@@ -9,17 +12,52 @@ namespace nearwire::cli {
 namespace {
 
 using nlohmann::json;
+using Folders = std::vector<std::filesystem::path>;
 
-std::string connections_text(const json& connections) {
+// A dense host's list takes a core for a second, and a process at home cannot get out of the way. The kernel
+// refuses an empty set.
+void keep_off_homes(const json& status) {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return;
+  for (const json& host : status.at("hosts")) {
+    for (const size_t core : host.value("home_cores", std::vector<size_t>())) CPU_CLR(core, &cores);
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+Row row_of(const json& connection) {
+  const json& pid = connection.at("pid");
+  Row row{connection.at("vm"), pid == 0 ? "-" : pid.dump(), connection.at("local"), connection.at("remote"),
+          connection.at("path")};
+  for (const char* count : {"shm_sent", "shm_received", "tcp_sent", "tcp_received"})
+    row.push_back(size_text(connection.at(count)));
+  row.push_back(connection.at("reason"));
+  return row;
+}
+
+std::string connections_text(const Folders& folders, const json& status,
+                             const std::vector<std::string>& vms) {
   std::vector<Row> rows{{"VM", "PID", "LOCAL", "REMOTE", "PATH", "RING SENT", "RING RECEIVED", "TCP SENT",
                          "TCP RECEIVED", "REASON"}};
-  for (const json& each : connections) {
-    rows.push_back({each.at("vm"), each.at("pid") == 0 ? "-" : each.at("pid").dump(), each.at("local"),
-                    each.at("remote"), each.at("path"), size_text(each.at("shm_sent")),
-                    size_text(each.at("shm_received")), size_text(each.at("tcp_sent")),
-                    size_text(each.at("tcp_received")), each.at("reason")});
-  }
+  json unexplained = json::array();
+  std::vector<size_t> their_rows;
+  control::visit_connections(folders, status, vms, [&](json& connection) {
+    rows.push_back(row_of(connection));
+    if (!may_be_of_forked_child(connection)) return;
+    their_rows.push_back(rows.size() - 1);
+    unexplained.push_back(std::move(connection));
+  });
+  explain_forked_children(unexplained);
+  for (size_t index = 0; index < their_rows.size(); ++index)
+    rows[their_rows[index]] = row_of(unexplained[index]);
   return table_text(rows, "<><<<>>>><");
+}
+
+std::string connections_json(const Folders& folders, const json& status,
+                             const std::vector<std::string>& vms) {
+  json connections = control::combined_connections(folders, status, vms);
+  explain_forked_children(connections);
+  return connections.dump(2) + '\n';
 }
 
 const Command kSs([](CLI::App& nearwire) {
@@ -29,8 +67,9 @@ const Command kSs([](CLI::App& nearwire) {
   const CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
   command->callback([=, agents = AgentChoice(*command)] {
     const auto folders = agents.folders();
-    const json connections = control::combined_connections(folders, control::combined_status(folders), *vms);
-    std::cout << (*as_json ? connections.dump(2) + '\n' : connections_text(connections));
+    const json status = control::combined_status(folders);
+    keep_off_homes(status);
+    std::cout << (*as_json ? connections_json : connections_text)(folders, status, *vms);
   });
 });
 

@@ -4,10 +4,10 @@
 
 #include <iostream>
 
-#include "agent/daemon/causes.hpp"
+#include "agent/reports/causes.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
-#include "cli/table.hpp"
+#include "cli/traffic_tables.hpp"
 #include "control/metrics.hpp"
 
 namespace nearwire::cli {
@@ -43,7 +43,8 @@ void note_ports(const std::vector<int>& ports, std::vector<std::string>& notes) 
 std::string notes_on(const json& host) {
   std::vector<std::string> notes;
   if (host.at("drained")) notes.emplace_back("drained");
-  for (const json& vm : host.at("tcp_vms")) notes.push_back(vm.get<std::string>() + " on TCP");
+  for (const std::string vm : host.at("tcp_vms"))
+    notes.push_back(vm + " on TCP" + (control::has_vm(host, vm) ? "" : " (no such VM now)"));
   note_ports(host.at("tcp_ports"), notes);
   for (const json& vm : host.at("vms")) {
     if (vm.at("state") == "departed") notes.push_back(vm.at("name").get<std::string>() + " departed");
@@ -64,6 +65,26 @@ std::string reasons_text(const json& reasons) {
   return ranked.empty() ? "" : '\n' + table_text(rows, "><<");
 }
 
+// An agent counts what each VM writes, so both ends' saving goes to the writer.
+json savings_in(const json& status) {
+  traffic::SavingsByService savings;
+  for (const json& host : status.at("hosts")) {
+    for (const json& vm : host.value("vms", json::array())) {
+      const traffic::Sent written{vm.value("shm_bytes_per_second", 0.0),
+                                  vm.value("shm_messages_per_second", 0.0)};
+      savings.add(vm.at("name"), written.messages, traffic::Forecast().on_rings(written * 2));
+    }
+  }
+  return savings.json();
+}
+
+std::string savings_text(const json& status) {
+  if (status.at("services").empty()) return "";
+  return fmt::format("\nRings now save {} cores. `nearwire traffic` has the pairs.\n\n{}",
+                     status.at("cores_saved").get<traffic::Saving>().text(),
+                     table_of_savings(status.at("services")).text());
+}
+
 std::string status_text(const json& status) {
   std::vector<Row> rows{{"HOST", "VMS", "ON RINGS", "RING BYTES", "LOCAL TCP", "REMOTE", "UNSEEN", "SHARE",
                          "MEMORY", "SPUN", "BUDGET"}};
@@ -79,7 +100,7 @@ std::string status_text(const json& status) {
   }
   if (status.at("hosts").size() > 1)
     rows.push_back(row_of("all", std::to_string(vms), status.at("totals"), "", ""));
-  return table_text(rows, "<>>>>>>>>>><") + reasons_text(status.at("tcp_reasons"));
+  return table_text(rows, "<>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) + savings_text(status);
 }
 
 const Command kStatus([](CLI::App& nearwire) {
@@ -88,7 +109,8 @@ const Command kStatus([](CLI::App& nearwire) {
   CLI::Option* as_metrics =
       command->add_flag("--prometheus")->description("Print Prometheus metrics")->excludes(as_json);
   command->callback([=, agents = AgentChoice(*command)] {
-    const json status = control::combined_status(agents.folders(), control::Freshness::kNow);
+    json status = control::combined_status(agents.folders(), control::Freshness::kNow);
+    status.update(savings_in(status));
     std::cout << (*as_json      ? status.dump(2) + '\n'
                   : *as_metrics ? control::prometheus_text(status.at("hosts").get<std::vector<json>>())
                                 : status_text(status));

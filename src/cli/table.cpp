@@ -7,6 +7,12 @@
 
 namespace nearwire::cli {
 
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  return text;
+}
+
 std::string table_text(const std::vector<Row>& rows, const std::string& alignment) {
   std::vector<size_t> widths(alignment.size());
   for (const Row& row : rows) {
@@ -16,8 +22,9 @@ std::string table_text(const std::vector<Row>& rows, const std::string& alignmen
   std::string text;
   for (const Row& row : rows) {
     for (size_t column = 0; column < row.size(); ++column) {
-      text += alignment[column] == '<' ? fmt::format("{:<{}}  ", row[column], widths[column])
-                                       : fmt::format("{:>{}}  ", row[column], widths[column]);
+      const std::string cell = printable(row[column]);
+      text += alignment[column] == '<' ? fmt::format("{:<{}}  ", cell, widths[column])
+                                       : fmt::format("{:>{}}  ", cell, widths[column]);
     }
     text.resize(text.find_last_not_of(' ') + 1);
     text += '\n';

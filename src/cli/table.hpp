@@ -9,6 +9,9 @@ namespace nearwire::cli {
 
 using Row = std::vector<std::string>;
 
+// With a question mark for each control character, which could steer a terminal.
+std::string printable(std::string text);
+
 // `alignment` has '<' or '>' for each column.
 std::string table_text(const std::vector<Row>& rows, const std::string& alignment);
 

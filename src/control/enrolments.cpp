@@ -20,12 +20,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kFolderName[] = "containers";
+constexpr char kLiving[] = ".json";
+constexpr char kTombstone[] = ".deleted";
 // A VM's name may have 127 bytes, and a pod's may have far more.
 constexpr size_t kLongestStem = 120;
 
 fs::path file_of(const fs::path& state_folder, std::string holder) {
   std::ranges::replace(holder, '/', '%');
-  return state_folder / kFolderName / (holder + ".json");
+  return state_folder / kFolderName / (holder + kLiving);
+}
+
+fs::path tombstone_of(const fs::path& state_folder, const Enrolment& enrolment) {
+  return state_folder / kFolderName / (std::to_string(enrolment.netns_cookie) + kTombstone);
 }
 
 using Addresses = std::vector<std::string>;
@@ -40,18 +46,11 @@ bool is_stranded(const Enrolment& enrolment) try {
   return false;
 }
 
-}  // namespace
-
-Addresses without(Addresses all, const Addresses& some) {
-  std::erase_if(all, [&](const std::string& each) { return std::ranges::count(some, each) > 0; });
-  return all;
-}
-
-std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
+std::vector<Enrolment> read_files(const fs::path& state_folder, const char* extension) {
   std::vector<Enrolment> all;
   std::error_code absent;
   for (const auto& entry : fs::directory_iterator(state_folder / kFolderName, absent)) {
-    if (entry.path().extension() != ".json") continue;
+    if (entry.path().extension() != extension) continue;
     try {
       Enrolment& read = all.emplace_back(nlohmann::json::parse(base::read_file(entry.path())));
       if (!read.joined && read.addresses.empty()) read.addresses = read.vm.addresses;
@@ -60,6 +59,21 @@ std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
     }
   }
   return all;
+}
+
+}  // namespace
+
+Addresses without(Addresses all, const Addresses& some) {
+  std::erase_if(all, [&](const std::string& each) { return std::ranges::count(some, each) > 0; });
+  return all;
+}
+
+std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
+  return read_files(state_folder, kLiving);
+}
+
+std::vector<Enrolment> read_tombstones(const fs::path& state_folder) {
+  return read_files(state_folder, kTombstone);
 }
 
 bool is_alive(const Enrolment& enrolment) try {
@@ -79,6 +93,9 @@ Enrolments::Enrolments(fs::path state_folder) : state_folder_(std::move(state_fo
   lock_ = base::open_file(state_folder_ / kFolderName, O_RDONLY);
   base::check(flock(lock_.get(), LOCK_EX), "cannot lock the list of containers");
   all_ = read_enrolments(state_folder_);
+  for (const Enrolment& each : read_tombstones(state_folder_)) {
+    if (!is_alive(each)) fs::remove(tombstone_of(state_folder_, each));
+  }
 }
 
 std::optional<Enrolment> Enrolments::find(const std::string& holder) const {
@@ -153,6 +170,31 @@ void Enrolments::end(const Enrolment& enrolment, bool loses_link) const {
   tell("remove", enrolment, {{"crashed", true}, {"ended", true}, {"disconnected", loses_link}});
 }
 
+// The next agent would take a missing file for a lost one, since the namespace shows nothing of the end.
+void Enrolments::vacate(const Enrolment& enrolment) const {
+  const fs::path tombstone = tombstone_of(state_folder_, enrolment);
+  try {
+    base::replace_file(tombstone, nlohmann::json(enrolment).dump());
+  } catch (const std::system_error&) {
+    // A full disk must not keep the news from a running agent.
+  }
+  tell("remove", enrolment);
+  fs::remove(tombstone);
+}
+
+// For a namespace in which no container runs yet. The caller adds the VM again.
+void Enrolments::rename(uint64_t cookie, const VmSpec& vm) {
+  const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie);
+  const Enrolment old = *first;
+  const std::string name = name_for(vm.name, names_at_agent(vm.netns));
+  if (has_running_agent(state_folder_)) tell("remove", old);
+  for (Enrolment& each : all_) {
+    if (each.netns_cookie != cookie) continue;
+    each.vm.name = name;
+    store(each);
+  }
+}
+
 // Removes dead containers that have the name or an address of `vm`. They are left behind by a runtime that
 // was killed before it could report their end. Stranded sidecars give up the name too.
 void Enrolments::clear_leftovers(const VmSpec& vm) {
@@ -195,7 +237,7 @@ std::string Enrolments::name_for(const std::string& wanted, std::set<std::string
 
 // NOLINTNEXTLINE(misc-no-recursion): it starts again when the agent has made up for lost files
 void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
-                       bool is_named) {
+                       Choices chosen) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
   const auto is_replaced = [&](const Enrolment& earlier) {
     return earlier.netns_cookie != cookie ||
@@ -215,17 +257,22 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   }
   if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
     return void(tell("add", *repeated));
-  Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};
+  Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses, 0, false, vm.name};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
     return each.netns_cookie == cookie && each.network.empty();
   };
-  bool changes_tenant = false;
-  if (is_named && std::ranges::none_of(all_, is_others)) {
+  const bool is_first_container = std::ranges::none_of(all_, is_others);
+  bool changes_vm =
+      chosen.name && is_first_container && std::ranges::any_of(all_, [&](const Enrolment& each) {
+        return each.netns_cookie == cookie && each.vm.name != vm.name;
+      });
+  if (changes_vm) rename(cookie, vm);
+  if (chosen.tenant && is_first_container) {
     for (Enrolment& each : all_) {
       if (each.netns_cookie != cookie || std::exchange(each.vm.tenant, vm.tenant) == vm.tenant) continue;
       store(each);
-      changes_tenant = true;
+      changes_vm = true;
     }
   }
   if (const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie); first != all_.end()) {
@@ -234,8 +281,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     enrolment.vm.netns = vm.netns;
     // A container that comes after the plugin may have networks without it. One that joins another could
     // bring addresses that the other has given itself.
-    const bool brings =
-        !network.empty() || (std::ranges::none_of(all_, is_others) && vm.tenant == first->vm.tenant);
+    const bool brings = !network.empty() || (is_first_container && vm.tenant == first->vm.tenant);
     enrolment.addresses = brings ? without(vm.addresses, first->vm.addresses) : Addresses();
     if (!enrolment.addresses.empty() && vm.tenant != first->vm.tenant) {
       base::fail(
@@ -248,15 +294,16 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     clear_leftovers(vm);
     const std::set<std::string> names = names_at_agent(vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
-      return enrol(holder, network, vm, is_named);
+      return enrol(holder, network, vm, chosen);
     enrolment.vm.name = name_for(vm.name, names);
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);
-  if (!enrolment.joined || !enrolment.addresses.empty() || changes_tenant)
-    return void(tell("add", enrolment));
+  if (!enrolment.joined || !enrolment.addresses.empty() || changes_vm)
+    return void(
+        tell("add", enrolment, {{"incarnation", !enrolment.joined || changes_vm ? chosen.incarnation : 0}}));
   note_with_agent(enrolment);
-  if (is_named && enrolment.vm.tenant != vm.tenant)
+  if (chosen.tenant && enrolment.vm.tenant != vm.tenant)
     base::fail("it shares the network of {}, and so its tenant {}", enrolment.vm.name, enrolment.vm.tenant);
 }
 
@@ -266,18 +313,19 @@ void Enrolments::mark_for_reload(const std::string& holder, int reloader) {
   if (found != all_.end() && std::exchange(found->reloader, reloader) != reloader) store(*found);
 }
 
-void Enrolments::suspend(const std::string& holder) {
+bool Enrolments::suspend(const std::string& holder) {
   const std::optional<Enrolment> leaving = find_or_recall(holder);
-  if (!leaving) return;
+  if (!leaving) return true;
   const auto shares_namespace = [&](const Enrolment& each) {
     return each.netns_cookie == leaving->netns_cookie;
   };
   const auto runs_on = [&](const Enrolment& each) {
     return shares_namespace(each) && each.network.empty() && each.holder != holder && is_alive(each);
   };
-  if (std::ranges::any_of(all_, runs_on)) return void(withdraw(holder));
+  if (std::ranges::any_of(all_, runs_on)) return !withdraw(holder);
   erase_if(shares_namespace);
-  tell("remove", *leaving);
+  vacate(*leaving);
+  return true;
 }
 
 bool Enrolments::withdraw(const std::string& holder) {
@@ -302,7 +350,7 @@ void Enrolments::withdraw(const Enrolment& leaving) {
     // A namespace that someone else made may have other programs in it, whose connections must go on. One
     // that is named by a process is the container's own, which a forced delete is about to kill.
     const bool is_own = leaving.vm.netns.starts_with("/proc/");
-    takes_link || is_own || !is_alive(leaving) ? end(leaving, takes_link) : void(tell("remove", leaving));
+    takes_link || is_own || !is_alive(leaving) ? end(leaving, takes_link) : vacate(leaving);
     return;
   }
   // The agent must have a path to the namespace that it can open again when it restarts.

@@ -24,13 +24,23 @@ struct Enrolment {
   std::vector<std::string> addresses;  // those of the VM's that came with it
   int reloader = 0;                    // a process that has taken its link, and is about to give it back
   bool is_heir = false;  // of the container that owned the network, whose engine may yet remove the link
+  std::string own_name;  // what it asked its VM to be called. An operator's switch matches that too
 
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
-                                                addresses, reloader, is_heir)
+                                                addresses, reloader, is_heir, own_name)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
+// The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
+std::vector<Enrolment> read_tombstones(const std::filesystem::path& state_folder);
+
+// What a container has chosen for itself, in place of what its networks' plugin has.
+struct Choices {
+  bool name = false;
+  bool tenant = false;
+  uint64_t incarnation = 0;  // that it had before a checkpoint
+};
 
 // Whether the VM's path still names the network namespace that was enrolled.
 bool is_alive(const Enrolment& enrolment);
@@ -52,14 +62,14 @@ class Enrolments {
   std::optional<Enrolment> find_or_recall(const std::string& holder);
 
   // A name that is taken gets a number after it. Throws if an attachment's tenant is not that of its VM.
-  // A container's tenant that `is_named` takes the place of its networks'.
-  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm, bool is_named = false);
+  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm, Choices chosen = {});
   // The VM is removed with its last enrolment or address. The connections that other VMs still have to an
   // address are reset if it has gone from the namespace, or is the withdrawn CNI attachment's.
   // False if neither the files nor the agent know the holder.
   bool withdraw(const std::string& holder);
-  // Removes the holder's VM, whose connections are to go on elsewhere or later.
-  void suspend(const std::string& holder);
+  // Removes the holder's VM, whose connections are to go on elsewhere or later. False if the VM
+  // stays, for other containers.
+  bool suspend(const std::string& holder);
   // Instead of `withdraw`, for a link that `reloader` will make again. The next `enrol` takes the mark off.
   void mark_for_reload(const std::string& holder, int reloader);
 
@@ -77,6 +87,9 @@ class Enrolments {
   // Gives the agent a command about the enrolment's VM, and about no other of that name.
   nlohmann::json tell(const std::string& command, const Enrolment& enrolment,
                       const nlohmann::json& more = nlohmann::json::object()) const;
+  // Removes the VM of a namespace that may live on, and resets nothing.
+  void vacate(const Enrolment& enrolment) const;
+  void rename(uint64_t cookie, const VmSpec& vm);
   void end(const Enrolment& enrolment, bool loses_link = false) const;
   void erase_if(const std::function<bool(const Enrolment&)>& chosen);
 

@@ -1,10 +1,9 @@
 #include "control/metrics.hpp"
 
-#include <fmt/format.h>
-
 #include <array>
-#include <map>
 #include <span>
+
+#include "control/families.hpp"
 
 namespace nearwire::control {
 namespace {
@@ -64,28 +63,8 @@ constexpr std::array kOfFleet{
            "Sockets whose peer was asked for a sign of life."},
 };
 
-std::string label(const char* name, const std::string& value) {
-  std::string text = fmt::format("{}=\"", name);
-  for (const char letter : value) {
-    if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
-    text += letter == '\n' ? 'n' : letter;
-  }
-  return text + '"';
-}
-
-// The samples of one metric must come together.
-class Families {
+class StatusFamilies : public Families {
  public:
-  void add(const std::string& name, const char* help, const std::string& labels, const json& value) {
-    std::string& text = texts_[name];
-    if (text.empty()) {
-      text = fmt::format("# HELP nearwire_{0} {1}\n# TYPE nearwire_{0} {2}\n", name, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
-    }
-    const json number = value.is_boolean() ? json(value.get<bool>() ? 1 : 0) : value;
-    text += fmt::format("nearwire_{}{{{}}} {}\n", name, labels, number.dump());
-  }
-
   // An agent of another version may lack a figure.
   void add_each(std::span<const Metric> metrics, const std::string& prefix, const std::string& labels,
                 const json& figures) {
@@ -103,21 +82,12 @@ class Families {
           labels + ',' + label("reason", code), bytes);
     }
   }
-
-  [[nodiscard]] std::string text() const {
-    std::string all;
-    for (const auto& [name, text] : texts_) all += text;
-    return all;
-  }
-
- private:
-  std::map<std::string, std::string> texts_;
 };
 
 }  // namespace
 
 std::string prometheus_text(const std::vector<json>& hosts) {
-  Families families;
+  StatusFamilies families;
   for (const json& host : hosts) {
     const std::string of_host = label("host", host.at("host"));
     families.add("up", "1 if the agent answered.", of_host, !host.contains("error"));

@@ -8,6 +8,8 @@
 namespace nearwire::control {
 
 inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
+// Each agent has its live state in a folder here, to which its state folder links.
+inline constexpr char kStoresFolder[] = "/run/nearwire/live";
 
 // The tenant of this machine's containers and services, unless they name one.
 std::string machines_tenant();

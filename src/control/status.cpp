@@ -1,6 +1,7 @@
 #include "control/status.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <future>
 #include <set>
 
@@ -18,10 +19,24 @@ void add_to(json& sums, const json& figures) {
     sums[key] = sums.value(key, uint64_t{0}) + value.get<uint64_t>();
 }
 
+json connections_of(const std::filesystem::path& state_folder, const json& host, const std::string& vm) {
+  json connections = Client::if_running(state_folder).call("connections", {{"name", vm}});
+  if (connections.size() == kMostListedConnections)
+    fmt::print(stderr, "nearwire: only the first {} connections of {} are shown\n", connections.size(), vm);
+  for (json& connection : connections) connection["host"] = host;
+  return connections;
+}
+
 }  // namespace
 
 // There are two counts, and each can be too low. The library counts only the programs under Nearwire. The
 // kernel's count covers every program, but misses the bytes sent just around a migration.
+bool has_vm(const nlohmann::json& host, const std::string& name) {
+  return std::ranges::any_of(host.at("vms"), [&](const nlohmann::json& vm) {
+    return vm.at("name") == name || vm.value("aliases", std::set<std::string>()).contains(name);
+  });
+}
+
 uint64_t all_tcp_bytes(const json& totals) {
   uint64_t by_kernel = 0;
   for (const char* part : {"local_tcp_bytes", "remote_tcp_bytes", "unseen_tcp_bytes"})
@@ -62,26 +77,32 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders, Fr
 json combined_connections(const std::vector<std::filesystem::path>& state_folders, const json& status,
                           const std::vector<std::string>& only_vms) {
   json all = json::array();
+  visit_connections(state_folders, status, only_vms, [&](json& each) { all.push_back(std::move(each)); });
+  return all;
+}
+
+void visit_connections(const std::vector<std::filesystem::path>& state_folders, const json& status,
+                       const std::vector<std::string>& only_vms, const std::function<void(json&)>& visit) {
   std::set<std::string> unseen(only_vms.begin(), only_vms.end());
   for (size_t i = 0; i < state_folders.size(); ++i) {
     const json& host = status.at("hosts").at(i);
-    // The agent does nothing else while it answers, so each VM gets a short request of its own.
+    std::vector<std::string> names;
     for (const json& vm : host.value("vms", json::array())) {
       const std::string name = vm.at("name");
-      if (!only_vms.empty() && std::ranges::count(only_vms, name) == 0) continue;
+      if (only_vms.empty() || std::ranges::count(only_vms, name) != 0) names.push_back(name);
       unseen.erase(name);
-      json connections = Client::if_running(state_folders[i]).call("connections", {{"name", name}});
-      if (connections.size() == kMostListedConnections) {
-        fmt::print(stderr, "nearwire: only the first {} connections of {} are shown\n", connections.size(),
-                   name);
-      }
-      for (json& connection : connections) {
-        connection["host"] = host.at("host");
-        all.push_back(std::move(connection));
-      }
+    }
+    // Each VM gets a short request of its own. With a few at once, the agent's steps and the parsing overlap.
+    constexpr size_t kAtOnce = 4;
+    std::deque<std::future<json>> answers;
+    for (auto next = names.begin(); next != names.end() || !answers.empty(); answers.pop_front()) {
+      while (next != names.end() && answers.size() < kAtOnce)
+        answers.push_back(
+            std::async(std::launch::async, connections_of, state_folders[i], host.at("host"), *next++));
+      for (json& connection : answers.front().get()) visit(connection);
     }
   }
-  if (unseen.empty()) return all;
+  if (unseen.empty()) return;
   for (const json& host : status.at("hosts")) {
     if (host.contains("error"))
       base::fail("cannot tell where {} is: {}", *unseen.begin(), host.at("error").get<std::string>());

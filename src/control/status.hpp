@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -11,7 +12,7 @@ namespace nearwire::control {
 enum class Freshness { kRecent, kNow };
 
 // What `nearwire status --json` prints: {"totals": {...}, "tcp_reasons": {CODE: BYTES}, "vms": {NAME:
-// {totals}}, "hosts": [each status]}. docs/operations.md explains the totals. A VM's are summed over every
+// {totals}}, "hosts": [each status]}. docs/configuration.md explains the totals. A VM's are summed over every
 // host that it has been on. A host whose agent does not answer is {"host", "error"}; if none answers, this
 // throws.
 nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders,
@@ -19,6 +20,9 @@ nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_f
 
 // Adds one host's totals for each of its VMs to {NAME: {totals}}.
 void add_vm_totals(nlohmann::json& by_vm, const nlohmann::json& host);
+
+// Whether one host's status has a VM with that name or alias.
+bool has_vm(const nlohmann::json& host, const std::string& name);
 
 // All the bytes that some totals have seen on TCP, whichever program sent them.
 uint64_t all_tcp_bytes(const nlohmann::json& totals);
@@ -28,5 +32,9 @@ uint64_t all_tcp_bytes(const nlohmann::json& totals);
 nlohmann::json combined_connections(const std::vector<std::filesystem::path>& state_folders,
                                     const nlohmann::json& status,
                                     const std::vector<std::string>& only_vms = {});
+// The same, one at a time. On a dense host, keeping them all costs more than getting them.
+void visit_connections(const std::vector<std::filesystem::path>& state_folders, const nlohmann::json& status,
+                       const std::vector<std::string>& only_vms,
+                       const std::function<void(nlohmann::json&)>& visit);
 
 }  // namespace nearwire::control

@@ -10,6 +10,7 @@
 #include "agent/daemon/configuration.hpp"
 #include "agent/daemon/host_names.hpp"
 #include "agent/fleet/identity.hpp"
+#include "backstop/backstop.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/mounts.hpp"
@@ -17,6 +18,9 @@
 #include "control/client.hpp"
 #include "control/places.hpp"
 #include "doctor/probes.hpp"
+#include "doctor/real_vms.hpp"
+#include "doctor/reconnecting.hpp"
+#include "doctor/rerouting.hpp"
 
 namespace nearwire::doctor {
 namespace {
@@ -24,14 +28,6 @@ namespace {
 constexpr std::pair kOldestKernel{5, 15};  // the first with SO_BUF_LOCK
 constexpr uint64_t kEnoughDescriptors = 16384;
 constexpr uint64_t kEnoughMappings = 32768;
-
-struct Check {
-  const char* name;
-  Outcome failure;
-  bool needs_root;
-  std::function<std::string()> run;  // returns what it found, or throws
-  const char* fix;
-};
 
 uint64_t sysctl(std::string name) {
   std::ranges::replace(name, '.', '/');
@@ -125,6 +121,16 @@ std::string check_bpf(const std::vector<std::filesystem::path>& folders) {
   return probe_bpf();
 }
 
+std::string check_backstop() {
+  if (!backstop::is_attached()) {
+    base::fail(
+        "not attached, so a call that goes round Nearwire can skip bytes, and PyPy and the like stay on TCP");
+  }
+  if (const uint64_t missed = geteuid() == 0 ? backstop::status().at("calls_missed").get<uint64_t>() : 0)
+    base::fail("attached, but the kernel has skipped it in {} calls", missed);
+  return "attached";
+}
+
 std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
   int hosts = 0;
   for (const auto& folder : folders) {
@@ -144,7 +150,7 @@ std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
   return fmt::format("{} of {} hosts answer", hosts, hosts);
 }
 
-std::vector<Check> checks(const std::string& config_file, const std::vector<std::filesystem::path>& folders) {
+std::vector<Check> checks_of_any_agent(const std::vector<std::filesystem::path>& folders) {
   using enum Outcome;
   return {
       {"privileges", geteuid() == 0 ? kFailed : kWarning, false, check_privileges,
@@ -171,6 +177,22 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
       {"mappings", kWarning, false,
        [] { return at_least("vm.max_map_count", sysctl("vm.max_map_count"), kEnoughMappings); },
        "Run sysctl -w vm.max_map_count=65530."},
+  };
+}
+
+std::vector<Check> checks_of_host(const std::string& config_file,
+                                  const std::vector<std::filesystem::path>& folders) {
+  using enum Outcome;
+  std::vector<Check> checks{
+      {"backstop", kWarning, false, check_backstop,
+       "Run nearwire backstop attach, which says why if it cannot. It needs a kernel with "
+       "CONFIG_DEBUG_INFO_BTF and CONFIG_BPF_EVENTS, and a fully preemptible one needs bpf in its lsm= "
+       "option."},
+      {"socket-maps", kWarning, true, [=] { return check_rerouting(folders); },
+       "Run nearwire ss to see which. To give them rings, have the tracer, accelerator or firewall helper "
+       "leave those VMs alone."},
+      {"reconnecting", kWarning, true, [=] { return check_reconnecting(folders); },
+       "Keep those connections open. One that carries a single request ends too soon for rings."},
       {"configuration", kFailed, true, [=] { return check_configuration(config_file, folders); },
        "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
       {"agent", kWarning, true, [=] { return check_agents(folders); },
@@ -180,14 +202,20 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
       {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", base::cgroup2_mount().native()); },
        "Mount cgroup2. Only the lab, the demo and the benchmarks need it."},
   };
+  std::ranges::copy(checks_of_real_vms(folders), std::back_inserter(checks));
+  return checks;
 }
 
 }  // namespace
 
 std::vector<Finding> examine(const std::string& config_file,
-                             const std::vector<std::filesystem::path>& state_folders) {
+                             const std::vector<std::filesystem::path>& state_folders, bool is_guest) {
+  is_guest = is_guest || is_meant_as_guest();
+  std::vector<Check> checks = is_guest ? checks_of_any_agent({}) : checks_of_any_agent(state_folders);
+  std::ranges::copy(is_guest ? checks_of_guest() : checks_of_host(config_file, state_folders),
+                    std::back_inserter(checks));
   std::vector<Finding> findings;
-  for (const Check& check : checks(config_file, state_folders)) {
+  for (const Check& check : checks) {
     if (check.needs_root && geteuid() != 0) {
       findings.push_back({check.name, Outcome::kSkipped, "needs root", ""});
     } else if (check.name == std::string("fleet") && findings.back().outcome != Outcome::kOk) {

@@ -28,8 +28,9 @@ struct Finding {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, check, outcome, detail, fix)
 
-// With an empty `config_file`, checks the default one.
+// With an empty `config_file`, checks the default one. A VM under QEMU is checked as a guest if `is_guest` is
+// set, or if it has any of what a guest needs.
 std::vector<Finding> examine(const std::string& config_file,
-                             const std::vector<std::filesystem::path>& state_folders);
+                             const std::vector<std::filesystem::path>& state_folders, bool is_guest);
 
 }  // namespace nearwire::doctor

@@ -2,7 +2,7 @@
 function(front_part target folder)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp ${folder}/*.S)
   target_sources(${target} PRIVATE ${sources})
-  target_compile_options(${target} PRIVATE -fcf-protection=none -ffunction-sections
+  target_compile_options(${target} PRIVATE -fcf-protection=none
                          $<TARGET_PROPERTY:nearwire_guest,INTERFACE_COMPILE_OPTIONS>)
 endfunction()
 
@@ -37,7 +37,8 @@ set_target_properties(nearwire-loader PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAK
 foreach(way_in nearwire_preload nearwire-loader)
   target_link_libraries(${way_in} PRIVATE nearwire_front nearwire_front_common nearwire_guest gcc)
   target_link_options(${way_in} PRIVATE -nostdlib LINKER:--gc-sections,--sort-section=alignment
-                      LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/layout.ld)
-  set_target_properties(${way_in} PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/layout.ld)
+                      LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/layout.ld,-T,${CMAKE_CURRENT_SOURCE_DIR}/short_lived.ld)
+  set_property(TARGET ${way_in} PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/layout.ld
+               ${CMAKE_CURRENT_SOURCE_DIR}/short_lived.ld)
   install(TARGETS ${way_in} DESTINATION lib/nearwire)
 endforeach()

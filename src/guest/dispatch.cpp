@@ -2,8 +2,10 @@
 // the program's `syscall` instructions are redirected.
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/nsfs.h>
 #include <linux/seccomp.h>
 #include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 
 #include "guest/guest.hpp"
@@ -22,8 +24,10 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/taking.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/buffers.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/locks.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -70,6 +74,7 @@ long with(Kind kind, long descriptor, Handle&& handle) {
 template <long (*handle)(Socket&, const Call&), int kArgument>
 long with_socket(const Call& call) {
   return with<Socket>(Kind::kSocket, call.arg[kArgument], [&](Socket& socket) {
+    if (forget_if_closed_lately(socket, call.arg[kArgument])) return kRestart;
     for (Call own = call;;) {
       const long result = handle(socket, own);
       // No later call would report an error that one of this call's steps has taken.
@@ -104,6 +109,14 @@ long set_option_or_repair(Socket& socket, const Call& call) {
     socket.holders.disown(socket.descriptor);
   }
   return set_socket_option(socket, call);
+}
+
+// Without the hand-back it only waits longer, so that gets little patience.
+long splice_with_hand_back(Socket& socket, const Call& call) {
+  return splice_into_socket(socket, call, [](Socket& same) {
+    HandBackPatience patience(1);
+    if (is_agent_there() && try_to_end_rings_and_save(same)) try_hand_back(same, patience);
+  });
 }
 
 long shut_down_with_edge(Socket& socket, const Call& call) {
@@ -146,10 +159,17 @@ long file_control(const Call& call) {
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
+// A pseudo-terminal's other end, or a namespace.
+bool may_open_by_ioctl(const Call& call) {
+  const auto request = static_cast<uint32_t>(call.arg[1]);
+  return request == TIOCGPTPEER || request == SIOCGSKNS || _IOC_TYPE(request) == NSIO;
+}
+
 long control_file(const Call& call) {
   const bool is_socket = is_a(Kind::kSocket, call.arg[0]);
-  if (!is_socket || static_cast<uint32_t>(call.arg[1]) == SIOCGSKNS) make_room_for_one_descriptor();
+  if (may_open_by_ioctl(call) && !is_a(Kind::kPrivate, call.arg[0])) return make_descriptors(call);
   if (is_socket) return on_socket<control_socket>(call);
+  make_room_for_one_descriptor();
   pin_for_ioctl(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
@@ -164,6 +184,12 @@ long open_file(const Call& call) {
 long use_file_system(const Call& call) {
   if (!pin_all_for_mount(call)) return -ENOBUFS;
   return call.number == SYS_mount ? kPass : make_descriptors(call);
+}
+
+long open_io_uring(const Call& call) {
+  const long result = set_up_io_uring(call);
+  if (!in_vfork_child(front::this_thread())) forget_if_closed(result);
+  return result;
 }
 
 long use_bpf(const Call& call) {
@@ -185,7 +211,7 @@ long submit_io(const Call& call) {
         !copy_from_outside(&descriptor, &request->aio_fildes, sizeof descriptor)) {
       break;
     }
-    keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);
+    keep_on_tcp(static_cast<int>(descriptor), Reason::kUnknownCall);
     give_set_to_kernel(static_cast<int>(descriptor));
   }
   pay_hand_backs();
@@ -202,8 +228,10 @@ long replace_program(const Call& call) {
   return execute(call);
 }
 
-long ask_about_cores(const Call& /*call*/) {
-  leave_home();
+long ask_about_cores(const Call& call) {
+  const int id = static_cast<int>(call.arg[0]);
+  const bool reads_own = call.number == SYS_sched_getaffinity && (id == 0 || id == front::this_thread().id);
+  reads_own ? step_out() : leave_home();
   return kPass;
 }
 
@@ -218,7 +246,7 @@ long enter_sandbox(const Call& call) {
 constexpr long kNewestKnownCall = 469;  // file_setattr, of Linux 6.17
 
 long pin_for_unknown_call(const Call& call) {
-  keep_on_tcp(static_cast<int>(call.arg[0]), Reason::kRawSystemCalls);
+  keep_on_tcp(static_cast<int>(call.arg[0]), Reason::kUnknownCall);
   give_set_to_kernel(static_cast<int>(call.arg[0]));
   pay_hand_backs();
   return kPass;
@@ -265,7 +293,8 @@ constexpr Rule rule_for(long number) {
     case SYS_sendfile:
       return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_from_socket, 1>>};
     case SYS_splice:
-      return {When::kFirstOrThirdHasWord, on_socket_or<splice_from_socket, on_socket<splice_into_socket, 2>>};
+      return {When::kFirstOrThirdHasWord,
+              on_socket_or<splice_from_socket, on_socket<splice_with_hand_back, 2>>};
     case SYS_io_submit:
       return {When::kAnyDescriptors, submit_io};
 
@@ -357,7 +386,7 @@ constexpr Rule rule_for(long number) {
       return {When::kGuestMayHaveDescriptors, use_bpf};
 
     case SYS_io_uring_setup:
-      return {When::kNotSandboxed, set_up_io_uring};
+      return {When::kNotSandboxed, open_io_uring};
     case SYS_io_uring_enter:
       return {When::kNotSandboxed, enter_io_uring};
     case SYS_io_uring_register:
@@ -411,6 +440,17 @@ bool applies(When when, const Call& call) {
   }
 }
 
+// For an idle child (socket/idle_child.hpp): whether the call is known to reach no connection or epoll set.
+bool is_harmless(const Call& call, const Rule& rule) {
+  if (call.number == SYS_close || call.number == SYS_fcntl) {
+    const Socket* socket = socket_at(call.arg[0]);
+    return file_at(call.arg[0]) == nullptr || (socket != nullptr && socket->is(State::kListening));
+  }
+  return rule.handle == open_file || rule.handle == change_signal_action || rule.handle == ask_about_cores ||
+         (rule.handle == end_process && !is_parent_resending()) ||
+         (call.number == SYS_prctl && !installs_filter(call));
+}
+
 }  // namespace
 
 bool intercepts(long number) {
@@ -428,7 +468,9 @@ long dispatch(const Call& call) {
     if (call.number == SYS_exit_group) leave_sets_in_vfork_child();
     return dispatch_in_vfork_child(call);
   }
-  return applies(rule.when, call) ? rule.handle(call) : kPass;
+  if (!applies(rule.when, call)) return kPass;
+  if (is_idle_child.load() && !is_harmless(call, rule)) wake_from_idleness();
+  return rule.handle(call);
 }
 
 // Libraries probe for seccomp with calls that must fail.
@@ -466,7 +508,9 @@ long after_direct_transfer(const Call& call, long result) {
 
 long after_direct_end(const Call& call) {
   const Socket* socket = socket_at(call.arg[0]);
-  if (socket == nullptr || !(socket->has(Fact::kHadEarlyCall) || socket->holders.may_be_shared())) return 0;
+  if (socket == nullptr ||
+      !(socket->has(Fact::kHadEarlyCall) || socket->holders.may_be_shared() || may_have_been_dumped.load()))
+    return 0;
   const long result = on_socket<judge_direct_end>(call);
   return result == kPass ? 0 : result;
 }

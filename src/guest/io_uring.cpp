@@ -7,6 +7,8 @@
 #include <span>
 
 #include "guest/guest.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/session.hpp"
 #include "guest/process/closing.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/passing.hpp"
@@ -105,13 +107,28 @@ bool remember(int descriptor, const io_uring_params& made) {
   return true;
 }
 
+// Such a process may make no socket call of its own, and the agent would take it for one outside Nearwire.
+void tell_agent() {
+  if (sockets.count() == 0 || in_vfork_child(front::this_thread())) return;
+  if (session_is_due()) {
+    const Locked locked(process_lock);
+    begin_session();
+  }
+  handle_agent_notices();
+}
+
 long pin_every_socket() {
   keep_process_on_tcp(Reason::kIoUring);
   if (!in_vfork_child(front::this_thread())) pins_every_socket = true;
+  tell_agent();
   return kPass;
 }
 
 void pin(int descriptor) {
+  if (socket_at(descriptor) != nullptr) {
+    uint32_t none = 0;
+    mailbox->reason.compare_exchange(none, wire::Mailbox::kHasUnseenSockets);
+  }
   keep_on_tcp(descriptor, Reason::kIoUring);
   give_set_to_kernel(descriptor);
   pay_hand_backs();
@@ -257,6 +274,7 @@ void note_shared_mapping(int descriptor, long offset, long address) {
 long enter_io_uring(const Call& call) {
   const auto to_submit = static_cast<uint32_t>(call.arg[1]);
   const auto flags = static_cast<uint32_t>(call.arg[3]);
+  if (mailbox->reason.load() != 0) tell_agent();
   if ((to_submit == 0 && (flags & IORING_ENTER_SQ_WAKEUP) == 0) || pins_every_socket) return kPass;
   if ((flags & IORING_ENTER_REGISTERED_RING) != 0) return pin_every_socket();
   Queue* queue = find_queue(call.arg[0]);

@@ -1,5 +1,6 @@
 #include "runtime/arguments.hpp"
 
+#include <algorithm>
 #include <cstddef>
 #include <string_view>
 
@@ -37,6 +38,15 @@ Arguments::Arguments(std::vector<std::string> given) : words(std::move(given)) {
       after_container = at + 1;
     }
   }
+}
+
+bool Arguments::has_flag(const std::string& flag) const {
+  return std::ranges::count(words, flag) + std::ranges::count(words, flag + "=true") > 0;
+}
+
+void Arguments::add_options(const std::vector<std::string>& more) {
+  words.insert(words.begin() + std::ssize(before_verb) + 1, more.begin(), more.end());
+  after_container += more.size();
 }
 
 std::string Arguments::option(const std::string& name, const std::string& letter,

@@ -14,6 +14,9 @@ struct Arguments {
   // The value of an option that has these two spellings, or `otherwise`.
   [[nodiscard]] std::string option(const std::string& name, const std::string& letter,
                                    const std::string& otherwise = "") const;
+  [[nodiscard]] bool has_flag(const std::string& flag) const;
+  // Puts them first among the verb's options.
+  void add_options(const std::vector<std::string>& more);
 
   std::vector<std::string> words;
   std::vector<std::string> before_verb;

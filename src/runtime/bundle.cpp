@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "control/checkpoint.hpp"
 #include "control/places.hpp"
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
@@ -26,8 +28,9 @@ constexpr std::string_view kEnabledVariable = "NEARWIRE_ENABLED=";
 constexpr std::string_view kPreload = "LD_PRELOAD=";
 constexpr char kAdopted[] = "nearwire/adopted";
 constexpr char kName[] = "nearwire/name";
+constexpr char kDefaultName[] = "nearwire/default-name";
+constexpr char kMoveSeconds[] = "nearwire/move-seconds";
 constexpr char kTenant[] = "nearwire/tenant";
-constexpr char kKindInPod[] = "io.kubernetes.cri.container-type";
 
 // A container's /dev is as a rule a tmpfs of its own. A mount point there needs no writable root, and leaves
 // no trace in an image that is made from the container.
@@ -63,12 +66,8 @@ std::string Bundle::annotation(const std::string& key) const {
   return config_.value("annotations", json::object()).value(key, "");
 }
 
-bool Bundle::is_in_pod() const {
-  return !annotation(kKindInPod).empty();
-}
-
-bool Bundle::is_pods_sandbox() const {
-  return annotation(kKindInPod) == "sandbox";
+std::optional<Pod> Bundle::pod() const {
+  return pod_of(config_.value("annotations", json::object()));
 }
 
 std::optional<bool> Bundle::wish() const {
@@ -81,14 +80,11 @@ std::optional<bool> Bundle::wish() const {
   return word == "true";
 }
 
-// A pod's owner is not trusted to choose its name or tenant.
-std::string Bundle::human_name(const std::string& id) const {
-  if (is_in_pod())
-    return annotation("io.kubernetes.cri.sandbox-namespace") + "/" +
-           annotation("io.kubernetes.cri.sandbox-name");
+// Some engines show it only at `create`.
+std::string Bundle::default_name(const std::string& id) const {
   const json hostname_file = last_mount_at("/etc/hostname");
   for (const std::string& name :
-       {annotation(kName), annotation("nerdctl/name"), name_from_conmon(getppid()),
+       {annotation("nerdctl/name"), name_from_conmon(getppid()),
         name_from_docker(hostname_file.is_null() ? "" : hostname_file.value("source", ""), id)}) {
     if (!name.empty()) return name;
   }
@@ -96,14 +92,21 @@ std::string Bundle::human_name(const std::string& id) const {
   return id.size() == kRandomIdSize ? config_.value("hostname", id) : id;
 }
 
+// A pod's owner is not trusted to choose its name or tenant.
+std::string Bundle::name() const {
+  if (const std::optional<Pod> its_pod = pod()) return its_pod->name;
+  return annotation(choices().name ? kName : kDefaultName);
+}
+
 // Pods have addresses that are unique in their cluster. Other containers have the same ones on every host.
 std::string Bundle::tenant() const {
-  if (is_in_pod()) return "kubernetes";
+  if (pod()) return "kubernetes";
   return annotation(kTenant).empty() ? control::machines_tenant() : annotation(kTenant);
 }
 
-bool Bundle::names_tenant() const {
-  return !is_in_pod() && !annotation(kTenant).empty();
+control::Choices Bundle::choices() const {
+  if (pod()) return {};
+  return {.name = !annotation(kName).empty(), .tenant = !annotation(kTenant).empty()};
 }
 
 fs::path Bundle::root() const {
@@ -146,12 +149,13 @@ std::string Bundle::free_prefix() const {
              : "";
 }
 
+// CRIU can give only a private mount a source on another file system.
 void Bundle::mount_nearwire(const std::string& prefix) {
   for (const char* part : {kLauncher, kParts}) {
     config_["mounts"].push_back({{"destination", prefix + part},
                                  {"type", "bind"},
                                  {"source", fs::canonical(base::install_prefix().native() + part)},
-                                 {"options", {"bind", "ro", "nosuid", "nodev"}}});
+                                 {"options", {"bind", "private", "ro", "nosuid", "nodev"}}});
   }
 }
 
@@ -182,11 +186,11 @@ json Bundle::under_nearwire(json process, const FileTree& files) const {
 }
 
 void Bundle::adopt(const std::string& id) {
-  config_["annotations"][kName] = human_name(id);
+  config_["annotations"][kDefaultName] = default_name(id);
   config_["annotations"][kAdopted] = "true";
-  // A pod's sandbox only holds its namespaces.
+  const bool runs_nothing = pod().value_or(Pod()).is_sandbox;
   if (const std::string prefix = free_prefix(); !prefix.empty() && mounted_prefix().empty() &&
-                                                !is_pods_sandbox() &&
+                                                !runs_nothing &&
                                                 has_room_for_nearwire(config_.at("process"))) {
     mount_nearwire(prefix);
     config_["process"] = under_nearwire(config_.at("process"), files_to_be());
@@ -196,15 +200,17 @@ void Bundle::adopt(const std::string& id) {
 
 std::optional<control::VmSpec> Bundle::vm(int pid) const {
   const bool is_adopted = !annotation(kAdopted).empty() || !mounted_prefix().empty();
-  if (!is_adopted || (is_in_pod() && !is_pods_sandbox())) return std::nullopt;
+  const std::optional<Pod> its_pod = pod();
+  const bool is_sandbox = its_pod && its_pod->is_sandbox;
+  if (!is_adopted || (its_pod && its_pod->always_has_sandbox && !is_sandbox)) return std::nullopt;
   const json& namespaces = config_.at("linux").at("namespaces");
   const auto network = std::find_if(namespaces.begin(), namespaces.end(),
                                     [](const json& each) { return each.at("type") == "network"; });
   if (network == namespaces.end()) return std::nullopt;
-  control::VmSpec vm{annotation(kName), network->value("path", ""), {}, tenant()};
+  control::VmSpec vm{name(), network->value("path", ""), {}, tenant()};
   // An agent that runs in a pod sees the host's processes, but not its mounts.
   // The process whose namespace this container joins may end before it.
-  if (vm.netns.empty() || vm.netns.starts_with("/proc/") || is_pods_sandbox())
+  if (vm.netns.empty() || vm.netns.starts_with("/proc/") || is_sandbox)
     vm.netns = fmt::format("/proc/{}/ns/net", pid);
   if (fs::equivalent(vm.netns, "/proc/self/ns/net")) return std::nullopt;
   // No code of the container's has run yet, so these are the addresses that its runtime gave it. Behind a
@@ -220,6 +226,40 @@ bool Bundle::has_replaced_files(int pid) const {
   std::error_code absent;
   return !prefix.empty() &&
          fs::hard_link_count(fmt::format("/proc/{}/root{}{}", pid, prefix, kLauncher), absent) == 0;
+}
+
+fs::path Bundle::parts() const {
+  const json mount = last_mount_at(mounted_prefix() + kParts);
+  return mounted_prefix().empty() || mount.is_null() ? "" : mount.value("source", "");
+}
+
+void Bundle::take_parts_from(const fs::path& folder) {
+  const std::string prefix = mounted_prefix();
+  if (prefix.empty()) return;
+  for (json& mount : config_.at("mounts")) {
+    if (mount.at("destination") == prefix + kParts) mount["source"] = folder;
+    if (mount.at("destination") == prefix + kLauncher)
+      mount["source"] = fs::canonical(base::nearwire_command());
+  }
+  rewrite(file_, config_);
+}
+
+std::string Bundle::given_netns() const {
+  for (const json& each : config_.at("linux").at("namespaces")) {
+    if (each.at("type") == "network") return each.value("path", "");
+  }
+  return "";
+}
+
+std::chrono::seconds Bundle::longest_move() const {
+  const std::string word = annotation(kMoveSeconds);
+  if (word.empty()) return control::kUsualMove;
+  int64_t seconds = 0;
+  const char* const end = word.data() + word.size();
+  if (std::from_chars(word.data(), end, seconds).ptr != end || seconds < 1 ||
+      seconds > control::kLongestMove.count())
+    base::fail("{} is '{}', and should be from 1 to {}", kMoveSeconds, word, control::kLongestMove.count());
+  return std::chrono::seconds(seconds);
 }
 
 std::optional<std::string> Bundle::own_preload_if_hidden(const json& process, int pid) const {

@@ -5,8 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "control/protocol.hpp"
+#include "control/enrolments.hpp"
 #include "runtime/file_tree.hpp"
+#include "runtime/pod.hpp"
 
 namespace nearwire::runtime {
 
@@ -28,19 +29,27 @@ class Bundle {
 
   // The VM that an adopted container makes or joins, unless it has no address or no network of its own.
   [[nodiscard]] std::optional<control::VmSpec> vm(int pid) const;
-  [[nodiscard]] bool names_tenant() const;
+  [[nodiscard]] control::Choices choices() const;
   // If the running container has hidden Nearwire's files, the LD_PRELOAD that it would have had without them.
   [[nodiscard]] std::optional<std::string> own_preload_if_hidden(const nlohmann::json& process,
                                                                  int pid) const;
   [[nodiscard]] const nlohmann::json& first_process() const { return config_.at("process"); }
   // Whether Nearwire has been installed anew since the container, whose first process is `pid`, was made.
   [[nodiscard]] bool has_replaced_files(int pid) const;
+  // The host's folder from which the container has the library and the loader, or nothing.
+  [[nodiscard]] std::filesystem::path parts() const;
+  // For a restored container, whose mounts name the files of the host that it was made on.
+  void take_parts_from(const std::filesystem::path& folder);
+  // The network namespace that its engine has made for it, or nothing.
+  [[nodiscard]] std::string given_netns() const;
+  // By nearwire/move-seconds. Throws if that is no number.
+  [[nodiscard]] std::chrono::seconds longest_move() const;
 
  private:
   [[nodiscard]] std::string annotation(const std::string& key) const;
-  [[nodiscard]] bool is_in_pod() const;
-  [[nodiscard]] bool is_pods_sandbox() const;
-  [[nodiscard]] std::string human_name(const std::string& id) const;
+  [[nodiscard]] std::optional<Pod> pod() const;
+  [[nodiscard]] std::string default_name(const std::string& id) const;
+  [[nodiscard]] std::string name() const;
   [[nodiscard]] std::string tenant() const;
   [[nodiscard]] std::filesystem::path root() const;
   [[nodiscard]] FileTree files_to_be() const;

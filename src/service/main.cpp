@@ -24,6 +24,7 @@
 #include "base/paths.hpp"
 #include "control/client.hpp"
 #include "control/places.hpp"
+#include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "sockets/namespaces.hpp"
 
@@ -34,6 +35,7 @@ namespace fs = std::filesystem;
 
 constexpr char kFolder[] = "/run/nearwire-services";
 constexpr char kHostsNetwork[] = "/proc/1/ns/net";
+constexpr char kSystemdsPath[] = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 // The probe's exit status. systemd gives 0 for a command that it has skipped, being unable to execute it.
 constexpr int kCanLoad = 100;
 // An agent that is restarting carries the request out later.
@@ -92,6 +94,31 @@ bool probe_has_passed(const std::string& unit) {
   return false;
 }
 
+// A static program would pass the library on unchecked, even into a chroot whose linker then complains of it.
+// So it gets what a guest gives such a child when there is no loader.
+bool takes_library(const std::string& unit, const fs::path& library) {
+  std::string preload = std::string(front::kPreload) + library.native();
+  std::string no_loader = "NEARWIRE_FRONT_END=libc";
+  char* const environment[] = {preload.data(), no_loader.data(), nullptr};
+  const std::string root = property_of(unit, "RootDirectory");
+  std::string folders = property_of(unit, "ExecSearchPath");
+  std::ranges::replace(folders, ' ', ':');  // as systemctl prints a list
+  std::istringstream commands(property_of(unit, "ExecStart"));
+  for (std::string line; std::getline(commands, line);) {
+    constexpr std::string_view kStart = "{ path=";
+    if (!line.starts_with(kStart)) continue;
+    const std::string name = line.substr(kStart.size(), line.find(" ; argv[]=") - kStart.size());
+    const front::FoundInPath found(name.c_str(), folders.empty() ? kSystemdsPath : folders.c_str());
+    const fs::path program = root + found.path();
+    // `nearwire run` is static too, but looks before it passes the library on.
+    if (program.filename() == "nearwire" || front::Route(program.c_str(), environment).is_direct()) continue;
+    syslog(LOG_DAEMON | LOG_WARNING, "nearwire: %s stays on TCP: %s needs `nearwire run --` before it",
+           unit.c_str(), name.c_str());
+    return false;
+  }
+  return true;
+}
+
 // The filter lists the calls that are allowed, or after a tilde those that are not. A call may be followed by
 // a colon.
 bool allows_trial(const std::string& filter) {
@@ -120,7 +147,7 @@ void write_environment(const std::string& unit) {
   const fs::path library = base::installed_part("libnearwire.so");
   // The dynamic linker would say so on the service's standard error.
   if (!probe_has_passed(unit)) base::fail("its sandbox cannot load {}", library.native());
-  if (preload.find(library.native()) == std::string::npos)
+  if (preload.find(library.native()) == std::string::npos && takes_library(unit, library))
     preload += (preload.empty() ? "" : ":") + library.native();
   const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
   base::replace_file(file_of(unit), fmt::format("LD_PRELOAD={}\n{}={}\n", quoted_for_systemd(preload), trial,
@@ -128,6 +155,8 @@ void write_environment(const std::string& unit) {
 }
 
 void register_host() {
+  // A VM under QEMU is registered by its host.
+  if (base::read_file("/proc/cmdline").find("=nearwire-inside.service") != std::string::npos) return;
   if (!control::has_running_agent(control::kMachineStateFolder)) base::fail("no agent is running");
   nlohmann::json request = control::VmSpec{
       "host", kHostsNetwork, sockets::addresses_of_netns(sockets::open_netns(kHostsNetwork).get()),

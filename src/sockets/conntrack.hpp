@@ -13,8 +13,9 @@ namespace nearwire::sockets {
 class Conntrack {
  public:
   struct Entry {
-    Flow beyond;    // the flow as it appears on the far side of the firewall
-    bool outbound;  // `local` opened the connection
+    Flow beyond;        // the flow as it appears on the far side of the firewall
+    bool outbound;      // `local` opened the connection
+    bool is_rewritten;  // a helper, such as FTP's, reads its bytes and may change them, or it is renumbered
   };
 
   // `netns` must outlive it.
@@ -29,9 +30,12 @@ class Conntrack {
   // How long it remembers a silent connection, if it tracks any.
   std::optional<std::chrono::seconds> idle_timeout();
 
- private:
+  // Keeps an entry of no connection in the table for `life` more, by which a flush shows. True if it was
+  // gone, and has been put back.
+  bool renew_marker(std::chrono::seconds life);
   bool is_empty();
 
+ private:
   int netns_;
   Netlink netlink_;
 };

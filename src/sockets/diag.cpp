@@ -49,6 +49,8 @@ int read_attribute(const nlattr* attribute, void* data) {
   if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) {
     const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), sizeof(tcp_info));
     std::memcpy(&socket.info, mnl_attr_get_payload(attribute), size);
+  } else if (mnl_attr_get_type(attribute) == INET_DIAG_CGROUP_ID) {
+    socket.cgroup = mnl_attr_get_u64(attribute);
   } else if (mnl_attr_get_type(attribute) == INET_DIAG_MARK) {
     socket.mark = mnl_attr_get_u32(attribute);
   } else if (mnl_attr_get_type(attribute) ==
@@ -112,8 +114,9 @@ bool found(int error, const char* what) {
 
 Diag::Diag() : netlink_(NETLINK_SOCK_DIAG) {}
 
-std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie, uint32_t interface) {
-  const auto request = request_for(SOCK_DIAG_BY_FAMILY, flow, cookie, interface);
+std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie, uint32_t interface, bool with_info) {
+  auto request = request_for(SOCK_DIAG_BY_FAMILY, flow, cookie, interface);
+  request.body.idiag_ext = with_info ? kInfo : 0;
   TcpSocket socket{};
   const int error =
       netlink_.ask(&request, sizeof request, [&](const nlmsghdr& message) { socket = decode(message); });
@@ -132,6 +135,31 @@ std::vector<TcpSocket> Diag::list(bool with_info, std::span<const Address> peers
 
 void Diag::visit(bool with_info, std::span<const Address> peers,
                  const std::function<void(const TcpSocket&)>& show) {
+  // A request that waits for the last ACK is no socket yet. One with Fast Open is, and may have been
+  // accepted.
+  dump(with_info, peers, [&](const TcpSocket& socket) {
+    if (socket.state != State::kSynReceived || socket.inode != 0 || socket.info.tcpi_state != 0) show(socket);
+  });
+}
+
+std::vector<Flow> Diag::flows() {
+  std::vector<Flow> flows;
+  dump(false, {}, [&](const TcpSocket& socket) { flows.push_back(socket.flow); });
+  return flows;
+}
+
+std::vector<TcpSocket> Diag::listeners_and_time_waits() {
+  DiagRequest<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
+  request.body.idiag_states = bit(State::kListen) | bit(State::kTimeWait);
+  std::vector<TcpSocket> sockets;
+  const int error = netlink_.ask(&request, sizeof request,
+                                 [&](const nlmsghdr& message) { sockets.push_back(decode(message)); });
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
+  return sockets;
+}
+
+void Diag::dump(bool with_info, std::span<const Address> peers,
+                const std::function<void(const TcpSocket&)>& show) {
   // The older request covers both families in one walk of the table.
   DiagRequest<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
   request.body.idiag_ext = with_info ? kInfo : 0;
@@ -146,12 +174,8 @@ void Diag::visit(bool with_info, std::span<const Address> peers,
     mnl_attr_put(header, INET_DIAG_REQ_BYTECODE, clauses.size() * sizeof(Clause) - sizeof(inet_diag_bc_op),
                  clauses.data());
   }
-  const int error = netlink_.ask(header, header->nlmsg_len, [&](const nlmsghdr& message) {
-    // A request that waits for the last ACK is no socket yet. One with Fast Open is, and may have been
-    // accepted.
-    const TcpSocket socket = decode(message);
-    if (socket.state != State::kSynReceived || socket.inode != 0 || socket.info.tcpi_state != 0) show(socket);
-  });
+  const int error =
+      netlink_.ask(header, header->nlmsg_len, [&](const nlmsghdr& message) { show(decode(message)); });
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
 }
 

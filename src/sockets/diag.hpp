@@ -35,6 +35,7 @@ struct TcpSocket {
   State state;
   uint32_t inode;  // 0 before accept and after the last close
   uint32_t uid;
+  uint64_t cgroup;          // the id of the one whose hooks it runs
   uint32_t mark;            // SO_MARK
   uint8_t service;          // as in Steering, if `info` was asked for
   uint32_t unread;          // bytes in the receive queue
@@ -52,7 +53,7 @@ struct SocketName {
 };
 
 // Construct it while the thread is in the namespace of interest. Calls throw std::system_error if the
-// kernel refuses. A listing with `with_info`, and `destroy`, wait for each socket's lock, which the socket's
+// kernel refuses. A call with `with_info`, and `destroy`, wait for each socket's lock, which the socket's
 // owner can hold for any time.
 class Diag {
  public:
@@ -64,7 +65,8 @@ class Diag {
 
   // The socket that is `flow.local`'s end of `flow`, if it has that cookie. Never a listener. One that is
   // bound to an interface is found only with that.
-  std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie, uint32_t interface = 0);
+  std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie, uint32_t interface = 0,
+                                bool with_info = false);
 
   // Every socket with a peer, except those in TIME_WAIT. It walks the kernel's whole table of connections,
   // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own. Up to kMostPeers
@@ -74,12 +76,21 @@ class Diag {
   void visit(bool with_info, std::span<const Address> peers,
              const std::function<void(const TcpSocket&)>& show);
 
+  // The flows of those sockets, and of the requests that wait for a handshake's last packet.
+  std::vector<Flow> flows();
+
+  // The listeners, and the connections that this end was first to close in the last minute.
+  std::vector<TcpSocket> listeners_and_time_waits();
+
   // Resets the socket. Its holders read what had arrived and then get ECONNABORTED. False if it is gone.
   bool destroy(const TcpSocket& socket);
   // The same for many, with far fewer system calls. Returns how many were still there.
   size_t destroy(std::span<const SocketName> sockets);
 
  private:
+  void dump(bool with_info, std::span<const Address> peers,
+            const std::function<void(const TcpSocket&)>& show);
+
   Netlink netlink_;
 };
 

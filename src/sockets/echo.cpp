@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "sockets/checksum.hpp"
 #include "sockets/datagrams.hpp"
+#include "sockets/options.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -26,6 +27,20 @@ EchoSocket::EchoSocket(int family)
                           "cannot open an ICMP socket")) {}
 
 void EchoSocket::send(const Address& to, std::string_view payload) const {
+  transmit(to, payload, 0);
+}
+
+// IPv6 sends nothing without a route, but each address listens to a group that is named after its last bytes.
+void EchoSocket::send_on_link(int link, const Address& to, std::string_view payload) const {
+  constexpr size_t kNamingBytes = 3;
+  Address group = Address::parse("ff02::1:ff00:0");
+  std::copy(to.bytes.end() - kNamingBytes, to.bytes.end(), group.bytes.end() - kNamingBytes);
+  if (setsockopt(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &link, sizeof link) != 0) return;
+  transmit(to.is_v4() ? to : group, payload, MSG_DONTROUTE);
+  set_option(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, 0);
+}
+
+void EchoSocket::transmit(const Address& to, std::string_view payload, int flags) const {
   std::string packet(kHeader, '\0');
   packet[0] = static_cast<char>(family_ == AF_INET ? ICMP_ECHO : ICMP6_ECHO_REQUEST);
   packet += payload;
@@ -33,7 +48,7 @@ void EchoSocket::send(const Address& to, std::string_view payload) const {
   const uint16_t checksum = internet_checksum(std::as_bytes(std::span(packet)));
   std::memcpy(&packet[offsetof(icmphdr, checksum)], &checksum, sizeof checksum);
   const sockaddr_storage name = Endpoint{to, 0}.name(family_);
-  sendto(socket_.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&name),
+  sendto(socket_.get(), packet.data(), packet.size(), flags, reinterpret_cast<const sockaddr*>(&name),
          sizeof name);
 }
 

@@ -17,10 +17,14 @@ class EchoSocket {
   [[nodiscard]] int descriptor() const { return socket_.get(); }
 
   void send(const Address& to, std::string_view payload) const;
+  // The same, to a neighbour on the link with that index, whatever the routes say.
+  void send_on_link(int link, const Address& to, std::string_view payload) const;
   // Shows the replies that are waiting, to anybody's echoes. It stops at some thousands, in case of a flood.
   void receive(const std::function<void(const Address& from, std::string_view payload)>& visit) const;
 
  private:
+  void transmit(const Address& to, std::string_view payload, int flags) const;
+
   int family_;
   base::Descriptor socket_;
 };

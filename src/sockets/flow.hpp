@@ -1,9 +1,12 @@
 // Addresses in the one form that Nearwire compares: 16 bytes, IPv4 mapped into IPv6.
 #pragma once
 
+#include <endian.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <bit>
+#include <compare>
 #include <cstdint>
 #include <string>
 
@@ -28,7 +31,15 @@ struct Address {
   [[nodiscard]] size_t raw_size() const { return is_v4() ? 4 : 16; }
   [[nodiscard]] std::string text() const;
 
-  auto operator<=>(const Address&) const = default;  // NOLINT(modernize-use-nullptr)
+  bool operator==(const Address&) const = default;
+  // In the order of the bytes, without a call of memcmp.
+  std::strong_ordering operator<=>(const Address& other) const {
+    using Words = std::array<uint64_t, 2>;
+    const auto [high, low] = std::bit_cast<Words>(bytes);
+    const auto [others_high, others_low] = std::bit_cast<Words>(other.bytes);
+    return high != others_high ? be64toh(high) <=> be64toh(others_high)
+                               : be64toh(low) <=> be64toh(others_low);
+  }
 };
 
 struct Endpoint {

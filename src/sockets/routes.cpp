@@ -93,7 +93,8 @@ std::vector<Subnet> own_subnets(int family) {
     const nlattr* own = attribute_of(answer, IFA_LOCAL, sizeof header);
     if (own == nullptr) own = attribute_of(answer, IFA_ADDRESS, sizeof header);
     if (own != nullptr && header.ifa_family == family)
-      subnets.push_back({Address::from(family, mnl_attr_get_payload(own)), header.ifa_prefixlen});
+      subnets.push_back({Address::from(family, mnl_attr_get_payload(own)), header.ifa_prefixlen,
+                         static_cast<int>(header.ifa_index)});
   };
   // A change of the addresses interrupts the listing.
   int error = EINTR;

@@ -26,6 +26,7 @@ class Routes {
 struct Subnet {
   Address address;
   int prefix = 0;  // in bits, of the address in its own family
+  int link = 0;    // its index
 
   [[nodiscard]] bool contains(const Address& other) const;
 };

@@ -30,6 +30,7 @@ std::optional<Sequences> read_sequences(const Flow& flow, uint32_t interface);
 
 // True if the two sockets' streams began at the same numbers, in both directions. A true pair fails if a
 // packet is being counted at that very moment, and always once TCP_REPAIR has rebuilt either socket.
+bool are_one_connection(const Sequences& one, const Sequences& other);
 bool are_one_connection(const SocketPlace& one, const SocketPlace& other);
 
 }  // namespace nearwire::sockets

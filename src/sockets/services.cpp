@@ -22,8 +22,10 @@ Endpoint read_endpoint(std::istream& fields) {
 }
 
 // The first line of figures in ip_vs_stats begins with the number of connections that there have ever been.
-bool has_used_ipvs() {
+bool has_used_ipvs(int netns) {
+  if (!std::filesystem::exists("/proc/thread-self/net/ip_vs_conn")) return false;
   constexpr int kHeadings = 2;
+  const base::NetnsVisit visit(netns);
   std::ifstream statistics("/proc/thread-self/net/ip_vs_stats");
   std::string heading;
   for (int line = 0; line < kHeadings; ++line) std::getline(statistics, heading);
@@ -51,11 +53,23 @@ Redirections parse_ipvs_connections(std::istream& table) {
 // IPVS keeps a table of its own. Even where it tells the firewall, it does not mark the entry as translated.
 Redirections Services::redirections() {
   Redirections found = conntrack_.redirections();
-  if (!std::filesystem::exists("/proc/thread-self/net/ip_vs_conn")) return found;
+  if (!has_used_ipvs(netns_)) return found;
   const base::NetnsVisit visit(netns_);
-  if (!has_used_ipvs()) return found;
   std::ifstream table("/proc/thread-self/net/ip_vs_conn");
   found.merge(parse_ipvs_connections(table));
+  return found;
+}
+
+// A flow that the firewall does not find may be in another of its zones.
+std::optional<Redirections> Services::look_up(std::span<const Flow> flows) {
+  if (has_used_ipvs(netns_)) return std::nullopt;
+  Redirections found;
+  if (conntrack_.is_empty()) return found;
+  for (const Flow& flow : flows) {
+    const std::optional<Conntrack::Entry> entry = conntrack_.find(flow);
+    if (!entry && !flow.remote.address.is_loopback()) return std::nullopt;
+    if (entry && entry->beyond.remote.address != flow.remote.address) found.emplace(flow, entry->beyond);
+  }
   return found;
 }
 

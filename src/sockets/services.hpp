@@ -3,6 +3,7 @@
 #pragma once
 
 #include <istream>
+#include <span>
 
 #include "sockets/conntrack.hpp"
 
@@ -21,6 +22,8 @@ class Services {
 
   // It walks the kernel's whole tables, unless the namespace has nothing in them.
   Redirections redirections();
+  // Those of some flows, with no walk. Nothing if only a walk can tell.
+  std::optional<Redirections> look_up(std::span<const Flow> flows);
 
  private:
   int netns_;

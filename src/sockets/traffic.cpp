@@ -7,7 +7,6 @@
 
 #include "base/error.hpp"
 #include "base/netns.hpp"
-#include "sockets/conntrack.hpp"
 #include "sockets/diag.hpp"
 #include "sockets/namespaces.hpp"
 
@@ -20,11 +19,6 @@ constexpr int64_t kUdpHeader = 8;
 constexpr int64_t kTcpHeader = 32;  // with timestamps, which Linux uses by default
 constexpr int64_t kMoreInSyn = 8;
 
-// A hand-back rebuilds a socket, whose counters then start again.
-uint64_t rise(uint64_t before, uint64_t now) {
-  return now >= before ? now - before : now;
-}
-
 // Returns what a count has risen by beyond `seen`, and remembers in `ahead` if `seen` was the larger.
 uint64_t excess(int64_t counted, uint64_t seen, int64_t& ahead) {
   const int64_t difference = counted - static_cast<int64_t>(seen) - ahead;
@@ -33,6 +27,26 @@ uint64_t excess(int64_t counted, uint64_t seen, int64_t& ahead) {
 }
 
 }  // namespace
+
+double messages_in(const Amount& amount, uint32_t segment_bytes) {
+  const auto segments = static_cast<double>(amount.segments);
+  const double room = segments - static_cast<double>(amount.bytes) / std::max(segment_bytes, 1U);
+  return std::clamp(2 * room, std::min(segments, 1.0), segments);
+}
+
+Flow Translator::as_peer_knows(Flow flow) {
+  if (!firewalls_) {
+    const base::Descriptor host = base::current_netns();
+    firewalls_.emplace();
+    for (const int netns : {netns_, host.get()}) {
+      if (firewalls_->emplace_back(netns).is_empty()) firewalls_->pop_back();
+    }
+  }
+  for (Conntrack& firewall : *firewalls_) {
+    if (const auto entry = firewall.find(flow)) flow = entry->beyond;
+  }
+  return flow;
+}
 
 TrafficReader::TrafficReader(int netns)
     : netns_(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a network namespace")) {}
@@ -63,19 +77,10 @@ Amount TrafficReader::estimate_unseen(const Counts& now, const Amount& seen) {
 }
 
 void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {
-  const base::Descriptor host = base::current_netns();
-  std::vector<Conntrack> firewalls;
+  Translator translator(netns_.get());
   for (Traffic::Connection& connection : connections) {
     std::optional<Flow>& translated = known_.at(connection.cookie).translated;
-    if (!translated) {
-      if (firewalls.empty()) {
-        for (const int netns : {netns_.get(), host.get()}) firewalls.emplace_back(netns);
-      }
-      translated = connection.flow;
-      for (Conntrack& firewall : firewalls) {
-        if (const auto entry = firewall.find(*translated)) translated = entry->beyond;
-      }
-    }
+    if (!translated) translated = translator.as_peer_knows(connection.flow);
     connection.translated = *translated;
   }
 }
@@ -115,9 +120,9 @@ Traffic TrafficReader::read(Scope scope) {
     if (!known.emplace(socket.cookie, Known{sent, info.tcpi_bytes_retrans, before.translated}).second)
       continue;
     if (scope == Scope::kSenders && recent.bytes == 0) continue;
-    traffic.connections.push_back({socket.flow, socket.flow, socket.cookie,
-                                   socket.state == State::kEstablished, socket.inode, sent.bytes,
-                                   info.tcpi_bytes_received, recent, socket.interface});
+    traffic.connections.push_back(
+        {socket.flow, socket.flow, socket.cookie, socket.state == State::kEstablished, socket.inode,
+         sent.bytes, info.tcpi_bytes_received, recent, socket.interface, sent.segments, info.tcpi_snd_mss});
   }
   known_ = std::move(known);
   knows_connections_ = true;

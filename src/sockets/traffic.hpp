@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "sockets/conntrack.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::sockets {
@@ -28,17 +29,42 @@ struct Amount {
   }
 };
 
+inline constexpr uint32_t kUsualSegmentBytes = 1448;
+
+// The kernel counts segments, and a large message takes several. Its last one is half empty on average, so
+// the room left in them tells how many messages there were.
+double messages_in(const Amount& amount, uint32_t segment_bytes);
+
+// A hand-back rebuilds a socket, whose counters then start again.
+inline uint64_t rise(uint64_t before, uint64_t now) {
+  return now >= before ? now - before : now;
+}
+
+// Follows connections through a namespace's firewall and the host's. Use it in the host's namespace.
+class Translator {
+ public:
+  explicit Translator(int netns) : netns_(netns) {}
+
+  Flow as_peer_knows(Flow flow);
+
+ private:
+  int netns_;
+  std::optional<std::vector<Conntrack>> firewalls_;  // those that track anything
+};
+
 struct Traffic {
   struct Connection {
     Flow flow;
     Flow translated;  // as its peer knows it, after the namespace's and the host's firewalls
     uint64_t cookie;
     bool established;
-    uint32_t inode;          // 0 before accept and after the last close
-    uint64_t sent;           // bytes, in its whole life
-    uint64_t received;       // likewise
-    Amount recent;           // sent since the last reading
-    uint32_t interface = 0;  // the one that it is bound to, if any
+    uint32_t inode;              // 0 before accept and after the last close
+    uint64_t sent;               // bytes, in its whole life
+    uint64_t received;           // likewise
+    Amount recent;               // sent since the last reading
+    uint32_t interface = 0;      // the one that it is bound to, if any
+    uint64_t segments = 0;       // that `sent` took
+    uint32_t segment_bytes = 0;  // the most that one holds
   };
 
   std::vector<Connection> connections;

@@ -6,7 +6,7 @@
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/placement/homes.hpp"
-#include "agent/vms/process.hpp"
+#include "agent/processes/process.hpp"
 #include "lab/hypervisor/copy.hpp"
 #include "protocol/channel/host.hpp"
 #include "two_guests.hpp"
@@ -39,6 +39,20 @@ class Adoption : public testing::Test {
   ScriptedGuest guest{host, 0};
   Connection connection = host.connect(0, 0);
 };
+
+TEST_F(Adoption, AGuestOfALaterReleaseIsPairedAndKeepsItsRings) {
+  constexpr uint32_t kUnknown = 0xffff'0000;
+  guest.unknown_bytes = 200;
+  guest.mailbox->guest_features.store(kUnknown);
+  memory().features[0] = kUnknown;
+  host.replace_worker(SIGHUP);
+  guest.call_successor();
+  guest.send(kUnknown, std::array{connection.client.get()});
+  const Connection later = host.connect(0, 0);
+  ASSERT_TRUE(pair(guest, guest, later, wire::Offer::kWithinVm | kUnknown));
+  EXPECT_EQ(seat(later.client).channel, &memory());
+  EXPECT_FALSE(seat(connection.client).sealed());
+}
 
 // A channel that the agent fails to open is neither adopted nor sealed for that process.
 TEST_F(Adoption, AMappingThatChangesAfterItWasListedIsStillOpened) {
@@ -211,7 +225,7 @@ TEST_F(Adoption, AStopSealsEvenIfItComesBetweenTwoWorkers) {
   const pid_t supervisor = status.at("pid");
   kill(supervisor, SIGSTOP);
   kill(status.at("worker_pid"), SIGKILL);
-  kill(supervisor, SIGTERM);
+  kill(supervisor, SIGINT);
   kill(supervisor, SIGCONT);
   EXPECT_TRUE(eventually([&] { return seat(connection.client).sealed(); }));
 }

@@ -1,12 +1,16 @@
 // What keeps commands from queueing behind other work, and a queue from feeding itself.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/user.h>
+#include <sys/wait.h>
 
 #include <thread>
 
+#include "agent/common/scheduling.hpp"
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
-#include "agent/vms/scheduling.hpp"
 #include "base/files.hpp"
 #include "base/precedence.hpp"
 #include "lab/faults.hpp"
@@ -71,17 +75,23 @@ TEST_F(Backlog, ACallerThatHasGoneIsToldFromOneThatHasOnlyStoppedWriting) {
 
 TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
   const OneHost host;
-  const auto saved = [&] { return base::read_file(host.lab.agent_folder(lab::Host{0}) / "state.json"); };
+  const auto saved = [&] {
+    const std::string file = base::read_file(host.lab.agent_folder(lab::Host{0}) / "live/records");
+    return file.substr(0, file.find('\0'));
+  };
+  // A worker adds this row a second after its start.
+  ASSERT_TRUE(eventually([&] { return saved().find("home_cores") != std::string::npos; }));
   for (const bool departs : {true, false}) {
     const auto command = [&] {
       departs ? (void)host.agent.depart("vm1", "elsewhere") : (void)host.agent.arrive(host.spec(1));
     };
+    const std::string before = saved();
     command();
-    // An earlier change may still be on its way to the file, so it is not enough that the file changes.
-    ASSERT_TRUE(eventually([&] { return (saved().find("elsewhere") != std::string::npos) == departs; }));
     const std::string after = saved();
+    // Its own row alone has been added.
+    ASSERT_TRUE(after.starts_with(before));
+    EXPECT_EQ(std::ranges::count(after.substr(before.size()), '\n'), 2);
     command();
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // the file is written in the background
     EXPECT_EQ(saved(), after);
   }
 }
@@ -123,6 +133,21 @@ class Worker : public testing::Test {
     std::this_thread::sleep_for(kHoldUp);
   }
 
+  // A pause from outside would nearly always find it asleep, if it shares the test's core.
+  void hold_up_as_it_reads(const std::function<void()>& send) const {
+    ASSERT_EQ(ptrace(PTRACE_SEIZE, worker, 0, PTRACE_O_TRACESYSGOOD), 0);
+    ptrace(PTRACE_INTERRUPT, worker, 0, 0);
+    ASSERT_EQ(waitpid(worker, nullptr, __WALL), worker);
+    send();
+    for (user_regs_struct registers{}; registers.orig_rax != SYS_recvmsg;) {
+      ptrace(PTRACE_SYSCALL, worker, 0, 0);
+      ASSERT_EQ(waitpid(worker, nullptr, __WALL), worker);
+      ASSERT_EQ(ptrace(PTRACE_GETREGS, worker, 0, &registers), 0);
+    }
+    std::this_thread::sleep_for(kHoldUp);
+    ptrace(PTRACE_DETACH, worker, 0, 0);
+  }
+
   const OneHost host;
   const pid_t worker = host.agent.status().at("worker_pid");
 };
@@ -139,10 +164,7 @@ TEST_F(Worker, SoDoesALateHeartbeat) {
 TEST_F(Worker, SoDoesADelayTooShortToMakeAHeartbeatLate) {
   ScriptedGuest guest(host, 1);
   const Connection connection = host.connect(1, 2);
-  const std::jthread offers([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) guest.offer(connection.client);
-  });
-  EXPECT_TRUE(gains_precedence_by([&] { hold_up(kHoldUp); }));
+  EXPECT_TRUE(gains_precedence_by([&] { hold_up_as_it_reads([&] { guest.offer(connection.client); }); }));
 }
 
 TEST_F(Backlog, PrecedenceLapsesUntilTheWorkerIsLateOrBusy) {

@@ -1,6 +1,8 @@
 #include <cstring>
+#include <deque>
 #include <thread>
 
+#include "agent/channels/budget.hpp"
 #include "two_guests.hpp"
 
 namespace nearwire::test {
@@ -13,7 +15,7 @@ constexpr std::chrono::seconds kLongerThanPromised{40};
 
 class Budget : public TwoGuests {
  protected:
-  Budget() : TwoGuests("8MiB") {}
+  explicit Budget(const std::string& budget = "8MiB", int vms = 3) : TwoGuests(budget, vms) {}
   void SetUp() override { ASSERT_TRUE(pair(client, server, connection)); }
 
   // Returns the channel's blocks afterwards.
@@ -68,20 +70,70 @@ TEST_F(Budget, APoolGrowsNoFurtherThanBothSidesHaveMapped) {
   EXPECT_FALSE(client.has_notice(wire::Mailbox::kGrowth));
 }
 
-TEST_F(Budget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) {
+// What one VM holds beyond its sixteenth does not count, so it takes many to make memory scarce.
+class CrowdedBudget : public Budget {
+ protected:
+  static constexpr int kVms = 12;
+  CrowdedBudget() : Budget("64MiB", kVms) {}
+};
+
+TEST_F(CrowdedBudget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) {
+  const auto grow_by_halves = [](ScriptedGuest& one, ScriptedGuest& other) {
+    while (grow(one, one.seats.begin()->second) < 16) {
+    }
+    while (grow(other, other.seats.begin()->second) < 32) {
+    }
+  };
+  grow_by_halves(client, server);
+  std::deque<ScriptedGuest> guests;
+  std::vector<Connection> connections;
+  for (int vm = 2; vm < kVms; vm += 2) {
+    ScriptedGuest& one = guests.emplace_back(host, vm);
+    ScriptedGuest& other = guests.emplace_back(host, vm + 1);
+    ASSERT_TRUE(pair(one, other, connections.emplace_back(host.connect(vm, vm + 1))));
+    grow_by_halves(one, other);
+  }
   channel::Channel& memory = *client_seat().channel;
   EXPECT_EQ(memory.demand.price.load(), 1);
-  // What one VM holds beyond its sixteenth would not count.
-  while (grow(client, client_seat()) < 32) {
-  }
-  while (grow(server, server_seat()) < 64) {
-  }
-  EXPECT_TRUE(eventually([&] { return memory.demand.price.load() >= 16; }));
   // Bursts still reach the pool's end, but too rarely to pay for it.
-  EXPECT_TRUE(eventually([&] {
+  const auto has_shrunk = [&] {
+    for (ScriptedGuest& guest : guests) guest.seats.begin()->second.channel->header.blocks_used.store(32);
     memory.header.blocks_used.store(memory.header.block_limit.load());
-    return memory.header.block_limit.load() < 64;
-  }));
+    return memory.header.block_limit.load() < 32;
+  };
+  host.agent.call("budget", {{"bytes", 2 * granted()}});
+  EXPECT_TRUE(eventually([&] { return !has_shrunk() && memory.demand.price.load() >= 16; }));
+  EXPECT_FALSE(eventually(has_shrunk, std::chrono::seconds(6))) << "while memory is spare";
+  host.agent.call("budget", {{"bytes", granted() / 3 * 4}});
+  EXPECT_TRUE(eventually(has_shrunk));
+}
+
+TEST(DefaultBudget, FollowsTheVmsAndChannelsUpToAPartOfTheMemory) {
+  constexpr int64_t kMiB = 1 << 20;
+  const agent::AutomaticBudget large(64 * 1024 * kMiB, INT64_MAX);
+  EXPECT_EQ(large.next(40, 200, 0, 0), 256 * kMiB);
+  EXPECT_EQ(large.next(40, 200, 256 * kMiB, 250 * kMiB), 256 * kMiB) << "use alone does not raise it";
+  EXPECT_EQ(large.next(80, 400, 0, 0), 512 * kMiB);
+  EXPECT_EQ(large.next(40, 2048, 0, 0), 512 * kMiB);
+  EXPECT_EQ(large.next(250, 12'000, 0, 0), 1024 * kMiB);
+  EXPECT_EQ(large.next(2, 1, 1024 * kMiB, 300 * kMiB), 600 * kMiB);
+  EXPECT_EQ(agent::AutomaticBudget(16 * 1024 * kMiB, INT64_MAX).ceiling(), 512 * kMiB);
+  EXPECT_EQ(agent::AutomaticBudget(64 * 1024 * kMiB, 100 * kMiB).ceiling(), 256 * kMiB);
+}
+
+TEST(DefaultBudget, RisesOnAHostWithManyVms) {
+  constexpr int kVms = 50;
+  const OneHost host({}, kVms);
+  EXPECT_EQ(host.agent.status().at("budget_bytes"), 256 << 20);
+  std::deque<ScriptedGuest> guests;
+  std::vector<Connection> connections;
+  for (int vm = 0; vm < kVms; vm += 2) {
+    ScriptedGuest& one = guests.emplace_back(host, vm);
+    ASSERT_TRUE(
+        pair(one, guests.emplace_back(host, vm + 1), connections.emplace_back(host.connect(vm, vm + 1))));
+  }
+  EXPECT_EQ(host.agent.status().at("budget_bytes"),
+            std::min<int64_t>(320 << 20, agent::AutomaticBudget::of_this_host().ceiling()));
 }
 
 TEST_F(Budget, ALargeWriteThatLackedRoomGetsALargerStep) {

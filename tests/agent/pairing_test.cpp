@@ -2,8 +2,10 @@
 
 #include <csignal>
 
-#include "agent/vms/process.hpp"
-#include "agent/vms/vm.hpp"
+#include <thread>
+
+#include "agent/broker/vm.hpp"
+#include "agent/processes/process.hpp"
 #include "two_guests.hpp"
 
 namespace nearwire::test {
@@ -39,6 +41,17 @@ TEST_F(Pairing, TwoEndsGetOppositeSidesOfOneSlot) {
 
 TEST_F(Pairing, WorksOverIpv6) {
   EXPECT_TRUE(pair(client, server, host.connect(0, 1, lab::Vm{1}.ipv6())));
+}
+
+TEST_F(Pairing, AnOfferWhoseProcessHasJustClosedTheSocketIsRefused) {
+  base::Descriptor offered(dup(connection.client.get()));
+  const int token = offered.get();
+  client.offer(offered);
+  std::this_thread::sleep_for(std::chrono::milliseconds(10));  // in which it is examined
+  offered.reset();
+  server.offer(connection.server);
+  ASSERT_TRUE(attend_until(client, server, [&] { return client.seats.size() + client.refusals.size() > 0; }));
+  EXPECT_TRUE(client.refusals.contains(token));
 }
 
 TEST_F(Pairing, NoSlotIsGivenBeforeBothHaveMapped) {

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "agent/channels/sweep.hpp"
+#include "agent/local/orphans.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
@@ -83,13 +83,13 @@ TEST_F(Recovery, FromAnEmptiedFolder) {
 }
 
 TEST_F(Recovery, FromAStaleOrDamagedFolder) {
-  const std::string stale = base::read_file(folder / "state.json");
+  // As an agent leaves it when it stops.
+  const std::string stale = nlohmann::json{
+      {"version", 1},
+      {"boot", base::read_file("/proc/sys/kernel/random/boot_id")},
+      {"saved", 1}}.dump();
   host.agent.depart("vm2");
   for (const std::string& content : {stale, stale.substr(0, stale.size() / 2)}) {
-    // A worker writes the file in the background, after each change and as it starts.
-    ASSERT_TRUE(eventually([&] {
-      return base::read_file(folder / "state.json").find(R"("departed":true)") != std::string::npos;
-    }));
     std::ofstream(folder / "state.json") << content;
     host.replace_worker(SIGKILL);
     EXPECT_EQ(host.agent.status().at("vms").at(2).at("state"), "departed");
@@ -144,7 +144,7 @@ TEST_F(Recovery, AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound) {
   while (child == 0) pause();
   memory.reset();
 
-  EXPECT_NE(sweep(stale, {}, signer), agent::Swept::kClean);
+  EXPECT_NE(seal_orphans(stale, {}, signer), agent::Sealed::kAll);
   EXPECT_TRUE(std::ranges::any_of(survey(before_fork, 0, closings).guests, [&](const auto& guest) {
     return guest.task == child &&
            std::ranges::count(guest.channels, name.id, [](auto& each) { return each.name.id; }) == 1;

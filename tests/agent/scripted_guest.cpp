@@ -7,7 +7,7 @@
 #include <cstring>
 #include <thread>
 
-#include "agent/vms/process.hpp"
+#include "agent/processes/process.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "lab/build.hpp"
@@ -20,10 +20,10 @@ namespace {
 using base::check;
 using base::Descriptor;
 
-lab::Plan one_host(const std::string& budget) {
+lab::Plan one_host(const std::string& budget, int vms) {
   lab::Plan plan;
   plan.hosts = 1;
-  plan.vms = 3;
+  plan.vms = vms;
   plan.agents = true;
   plan.budget = budget;
   return plan;
@@ -58,8 +58,8 @@ bool eventually(const std::function<bool()>& condition, std::chrono::seconds pat
   return lab::wait_until(patience, condition);
 }
 
-OneHost::OneHost(const std::string& budget)
-    : lab(lab::up(one_host(budget), fmt::format("agent{}", getpid()))),
+OneHost::OneHost(const std::string& budget, int vms)
+    : lab(lab::up(one_host(budget, vms), fmt::format("agent{}", getpid()))),
       agent(lab.agent_folder(lab::Host{0})) {
   visit_.emplace(netns(0).get());
 }

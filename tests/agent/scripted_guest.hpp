@@ -2,12 +2,13 @@
 #pragma once
 
 #include <chrono>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
 
-#include "agent/channels/mapped_file.hpp"
+#include "agent/common/mapped_file.hpp"
 #include "base/netns.hpp"
 #include "base/passing.hpp"
 #include "control/client.hpp"
@@ -27,10 +28,10 @@ struct Connection {
   base::Descriptor server;
 };
 
-// vm0 to vm2 on one host. The calling thread lives in vm0, so the agent finds this process there.
+// vm0 and some more on one host. The calling thread lives in vm0, so the agent finds this process there.
 class OneHost {
  public:
-  explicit OneHost(const std::string& budget = {});
+  explicit OneHost(const std::string& budget = {}, int vms = 3);
   ~OneHost();
 
   [[nodiscard]] base::Descriptor netns(int vm) const;
@@ -71,7 +72,9 @@ class ScriptedGuest {
   }
   template <typename Message>
   void send(const Message& message, std::span<const int> descriptors = {}) {
-    base::send_message(session.get(), std::as_bytes(std::span(&message, 1)), descriptors);
+    std::vector<std::byte> bytes(sizeof message + unknown_bytes, std::byte{0xff});
+    std::memcpy(bytes.data(), &message, sizeof message);
+    base::send_message(session.get(), bytes, descriptors);
   }
   // Reads what the agent has sent: maps channels, takes slots and notes refusals.
   void attend();
@@ -85,6 +88,7 @@ class ScriptedGuest {
 
   base::Descriptor session;
   agent::MappedFile<wire::Mailbox> mailbox;
+  size_t unknown_bytes = 0;  // after each message, as from a later release
   bool accepts_channels = true;
   uint32_t mapped_blocks = channel::kBlocks;  // what it says of each new channel
   std::map<uint64_t, agent::MappedFile<channel::Channel>> channels;

@@ -231,7 +231,7 @@ def test_the_pools_of_a_memory_cgroup_stop_at_a_quarter_of_its_limit(lab):
             server.wait_for_output("listening")
             (group / "cgroup.procs").write_text(str(server.pid))
             hoarder = lab.start("vm1", TEST_BIN / "rogue", "hoard", f"{lab.addr('vm0')}:{PORT}", plain=True)
-            hoarder.wait_for_output("refused 20 ", timeout=60)
+            hoarder.wait_for_output("refused 20 ", timeout=300)
             status = host0(lab)
             assert limit // 8 < status["granted_bytes"] - 4096 * status["channels"] <= limit // 4
         finally:

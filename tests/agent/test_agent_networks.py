@@ -172,6 +172,8 @@ def test_namespaces_are_discovered_and_followed(folder):
 MANY_CONNECTIONS = """
 import select, socket, sys
 connections = [socket.create_connection(sys.argv[1:3]) for _ in range(50)]
+while not select.select([sys.stdin], [], [], 0)[0]:
+    connections[0].send(b"x"), connections[0].recv(1)
 for round in range(1 << 30):
     for connection in connections:
         connection.send(b"x"), connection.recv(1)
@@ -182,7 +184,11 @@ for round in range(1 << 30):
 
 def test_connections_to_another_host_are_not_offered_until_their_peer_arrives(lab):
     lab.start("vm2", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
-    lab.start("vm0", PYTHON, "-c", MANY_CONNECTIONS, lab.addr("vm2"), PORT).wait_for_output("busy")
+    client = lab.start("vm0", PYTHON, "-c", MANY_CONNECTIONS, lab.addr("vm2"), PORT, stdin=subprocess.PIPE)
+    # One goes first. Together, all could be offered before a slow agent has refused any.
+    wait_until(lambda: host0(lab)["offers"] >= 1, "the first offer")
+    client.stdin.close()
+    client.wait_for_output("busy")
     assert 1 <= host0(lab)["offers"] < 50
     lab.migrate("vm2", "host0")
     wait_until(lambda: lab.totals()["shm_connections"] == 50, "every connection to take a slot")

@@ -111,12 +111,14 @@ def test_workers_killed_at_random_moments(lab):
     client = start_echo(lab)
     wait_for_path(lab, "vm0", "shm")
     supervisor = host0(lab)["pid"]
-    for _ in range(100):
+    turns, killed, deadline = 0, set(), time.monotonic() + 120
+    while ((turns := turns + 1) <= 100 or len(killed) < 20) and time.monotonic() < deadline:
         time.sleep(chance.expovariate(1 / 0.02))  # About as long as a start, a sweep and a pairing take.
         with open(f"/proc/{supervisor}/task/{supervisor}/children") as children:
             for worker in children.read().split():
                 try:
                     os.kill(int(worker), signal.SIGKILL)
+                    killed.add(worker)
                 except ProcessLookupError:
                     pass
     wait_for_path(lab, "vm0", "shm")

@@ -3,9 +3,11 @@
 import ctypes
 import errno
 import os
+import select
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -44,19 +46,28 @@ def forbid_pidfd_getfd():
     assert ctypes.CDLL(None).prctl(set_seccomp, mode_filter, header) == 0
 
 
-def replace_both_processes(lab, **options):
+def replace_both_processes(lab, ending=signal.SIGKILL, more=(), **options):
     status = host0(lab)
     command = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[1:-1]
     group = Path(f"/proc/{status['pid']}/cgroup").read_text().split("0::")[1].strip()
     tree = subprocess.check_output(["findmnt", "-nfo", "TARGET", "-t", "cgroup2"], text=True).strip()
     with open(f"/proc/{status['pid']}/ns/net") as netns:
-        os.kill(status["pid"], signal.SIGKILL)
+        with open(os.pidfd_open(status["pid"])) as old:
+            os.kill(status["pid"], ending)
+            # A service manager starts no agent while the last is still stopping.
+            assert ending == signal.SIGKILL or select.select([old], [], [], 30)[0], "the agent did not stop"
         enter = f"echo $$ > {tree}{group}/cgroup.procs && exec nsenter --net=/dev/stdin \"$@\""
-        agent = Process(["sh", "-c", enter, "sh", NEARWIRE, *command], stdin=netns, **options)
+        agent = Process(["sh", "-c", enter, "sh", NEARWIRE, *command, *more], stdin=netns, **options)
         agent.wait_for_output("agent_ready")
 
 
-@pytest.mark.parametrize("disturb", [replace_worker, reload_agent, replace_both_processes])
+def restart_agent(lab):
+    """As `systemctl restart` and a new pod do."""
+    replace_both_processes(lab, signal.SIGTERM)
+    assert (lab.state_folder("host0") / "totals").exists(), "the agent did not end in order"
+
+
+@pytest.mark.parametrize("disturb", [replace_worker, reload_agent, replace_both_processes, restart_agent])
 def test_a_connection_keeps_its_channel_and_sends_nothing_over_tcp(lab, disturb):
     client = start_echo(lab)
     before = wait_for_path(lab, "vm0", "shm")
@@ -113,4 +124,17 @@ def test_a_seal_leaves_no_reader_asleep_whose_bell_the_agent_cannot_borrow(lab):
     wait_for_path(lab, "vm0", "tcp")
     lab.cli("agent", "undrain")
     wait_for_path(lab, "vm0", "shm")
+    client.finish()
+
+
+def test_rings_end_after_a_stop_only_if_no_agent_follows(lab):
+    replace_both_processes(lab, more=["--set", "restart_seconds=4"])
+    client = start_echo(lab)
+    wait_for_path(lab, "vm0", "shm")
+    channels = channels_of(client.pid)
+    restart_agent(lab)
+    time.sleep(4.5)
+    assert channels_of(client.pid) == channels
+    os.kill(host0(lab)["pid"], signal.SIGTERM)
+    wait_until(lambda: not channels_of(client.pid), "the guest to leave its channel")
     client.finish()

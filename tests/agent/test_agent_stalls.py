@@ -194,7 +194,7 @@ def test_a_log_that_nobody_reads_loses_only_lines(folder):
 
 def test_a_stalled_disk_loses_nothing_that_the_next_worker_needs(lab):
     client = start_echo(lab)
-    for name in "state.json.new", "totals.new":
+    for name in "state.json.new", "invocation.json.new", "totals.new":
         wait_until(lambda: subprocess.run(["mkfifo", lab.state_folder("host0") / name]).returncode == 0, name)
     lab.cli("agent", "tcp", "--port", 1)
     wait_for_path(lab, "vm0", "shm")
@@ -254,31 +254,42 @@ def test_a_hand_back_needs_no_state_folder(lab, is_worker_new):
         stall.kill_group()
 
 
-def test_a_full_state_folder_is_written_once_it_has_room(folder):
+def fill_run(agent):
+    agent.run("mount", "-o", "remount,size=4m", "/run")
+    agent.run("dd", "if=/dev/zero", "of=/run/filler", check=False)
+
+
+def kill_worker(agent):
+    worker = agent.status()["worker_pid"]
+    os.kill(worker, signal.SIGKILL)
+    wait_until(lambda: agent.status()["worker_pid"] != worker, "another worker")
+
+
+def test_a_full_store_still_takes_changes(folder):
     with LoneAgent(folder, env={"NEARWIRE_STATE_DIR": "/run/state"}) as agent:
-        agent.run("mount", "-o", "remount,size=1m", "/run")
-        agent.run("dd", "if=/dev/zero", "of=/run/filler", check=False)
+        fill_run(agent)
         agent.run("ip", "netns", "add", "a")
         agent.cli("vm", "add", "a", "--netns", "/run/netns/a", "--address", "10.0.0.1")
-        agent.process.wait_for_output("state_not_saved")
         agent.cli("agent", "reload")
         assert [vm["name"] for vm in agent.status()["vms"]] == ["a"] and agent.status()["restarts"] == 1
-        agent.run("rm", "/run/filler")
-        wait_until(lambda: "10.0.0.1" in agent.run("cat", "/run/state/state.json", check=False).stdout, "it")
+        agent.cli("vm", "depart", "a", "--to", "first")
+        kill_worker(agent)
+        assert agent.status()["vms"][0]["destination"] == "first"
 
 
 def test_a_departure_is_confirmed_only_once_it_is_stored(folder):
     with LoneAgent(folder, env={"NEARWIRE_STATE_DIR": "/run/state"}) as agent:
-        agent.run("mount", "-o", "remount,size=1m", "/run")
         agent.run("ip", "netns", "add", "a")
         agent.cli("vm", "add", "a", "--netns", "/run/netns/a", "--address", "10.0.0.1")
-        agent.cli("vm", "depart", "a", "--to", "first")
-        agent.run("dd", "if=/dev/zero", "of=/run/filler", check=False)
-        agent.cli("vm", "depart", "a", "--to", "second")
-        assert "second" in agent.run("cat", "/run/state/state.json").stdout
-        agent.run("mv", "/run/state/state.json", "/run/elsewhere")
-        refused = agent.run(NEARWIRE, "vm", "depart", "a", "--to", "third", check=False)
+        fill_run(agent)
+        # Both keep their room: one under another name, and one while the agent has it open.
+        agent.run("mv", "/run/state/live/records.twin", "/run/twin")
+        agent.run("rm", "/run/state/live/records")
+        refused = agent.run(NEARWIRE, "vm", "depart", "a", "--to", "first", check=False)
         assert refused.returncode != 0 and "No space left" in refused.stderr
+        agent.cli("agent", "reload")
+        assert agent.status()["vms"][0]["destination"] == "first"
         agent.run("rm", "/run/filler")
-        agent.cli("vm", "depart", "a", "--to", "third")
-        assert "third" in agent.run("cat", "/run/state/state.json").stdout
+        agent.cli("vm", "depart", "a", "--to", "second")
+        kill_worker(agent)
+        assert agent.status()["vms"][0]["destination"] == "second"

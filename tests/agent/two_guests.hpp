@@ -20,7 +20,7 @@ inline bool resets_on_close(const base::Descriptor& socket) {
 // A connection from a guest in vm0 to one in vm1, not yet offered.
 class TwoGuests : public testing::Test {
  protected:
-  explicit TwoGuests(const std::string& budget = {}) : host(budget) {}
+  explicit TwoGuests(const std::string& budget = {}, int vms = 3) : host(budget, vms) {}
 
   [[nodiscard]] const ScriptedGuest::Seat& client_seat() const {
     return client.seats.at(connection.client.get());

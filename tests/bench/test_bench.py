@@ -9,24 +9,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BUILD, NEARWIRE
-
-# A connection moves to rings after a few calls, so a warm-up is counted in requests.
-SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3, "--warmup-requests", 300]
-BRIEF = ["--rounds", 1, "--seconds", 0.3, "--settle", 0.1]
-
-
-def run(*args):
-    argv = [str(word) for word in (NEARWIRE, "bench", *args)]
-    return subprocess.run(argv, capture_output=True, text=True, timeout=400)
-
-
-def rows(*args):
-    """Each row's figures by path, from a run of one round."""
-    done = run(*args, "--json")
-    assert done.returncode == 0, done.stderr
-    print(done.stderr)
-    return [{path: only for path, (only,) in row["paths"].items()} for row in json.loads(done.stdout)["rows"]]
+from bench_helpers import BRIEF, SMALL, rows, run
+from harness import BUILD
 
 
 def test_full_size_larkspur_has_no_wrong_reply_while_vms_migrate():
@@ -87,7 +71,7 @@ def test_pair_scenario_runs_on_rings(scenario):
         assert row["nearwire"]["ring_percent"] > 50
 
 
-@pytest.mark.parametrize("scenario", ["short", "connect", "sendfile", "go-remote", "eager"])
+@pytest.mark.parametrize("scenario", ["short", "connect", "upstreams", "sendfile", "go-remote", "eager"])
 def test_work_that_rings_do_not_help_gets_right_answers(scenario):
     for row in rows(scenario, *BRIEF, "--paths", "nearwire"):
         assert row["nearwire"]["p50_us"] > 0
@@ -199,3 +183,10 @@ def test_bad_arguments_are_named(args, message):
     done = run(*args)
     assert done.returncode != 0
     assert message in done.stderr
+
+
+def test_a_cold_start_is_measured_beside_the_steady_state():
+    options = ["--paths", "nearwire", "--tcp-peak", 2000, "--load", 40, "--cold"]
+    (row,) = rows("load", *SMALL, *BRIEF, *options)
+    assert row["nearwire"]["cold_requests_per_cpu_second"] > 0 < row["nearwire"]["requests_per_cpu_second"]
+    assert row["nearwire"]["most_pairings_per_second"] > 0

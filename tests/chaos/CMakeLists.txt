@@ -23,7 +23,7 @@ add_custom_target(chaos_stream_go ALL DEPENDS ${go_stream})
 
 add_pytest(chaos test_chaos.py)
 # Other labs would hold up its link changes for seconds.
-set_tests_properties(chaos PROPERTIES RUN_SERIAL ON)
+set_quiet_links(chaos)
 
 add_pytest(chaos.hands test_hands.py)
 add_pytest(chaos.second_errors test_second_errors.py)

@@ -162,6 +162,15 @@ TEST_F(Checker, ExcusesALongWaitByAPauseButNotByAMigration) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, TakesOnlyALongBrokenMigrationForAPause) {
+  converse(true);
+  caller.stalls[0] = {last_call, last_call + 9 * kSecond};
+  add_fault(FaultKind::kBrokenMigration, kAnswerer, last_call, 4 * kSecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+  add_fault(FaultKind::kBrokenMigration, kAnswerer, last_call, 8 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, ExcusesAWaitLongAfterAPauseOnlyWhileTheKernelIsRetrying) {
   converse(true);
   caller.stalls[0] = {last_call, last_call + 30 * kSecond};

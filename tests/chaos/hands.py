@@ -5,8 +5,10 @@
 The caller sends a key, from which both ends know every byte and how the conversation ends. Each end appends
 a line of JSON to RECORD as it begins, and one as it ends.
 
-A socket that has changed hands stays on TCP. So with $HANDS_LATE set, each connection makes only plain calls
-until its last round, and changes hands while it is on rings. Half of the sockets have no keepalive.
+A socket whose bytes were handed back stays on TCP. So with $HANDS_LATE set, each connection makes only plain
+calls until its last round, and changes hands while it is on rings. With $HANDS_HEIRS set, each is passed to a
+worker while fresh, and the worker talks on beside an idle child, which may then take its place. Half of the
+sockets have no keepalive.
 """
 
 import contextlib
@@ -31,6 +33,7 @@ ENDINGS = ["shutdown", "close", "killed", "killed on unread bytes", "closed on u
 KERNELS_TCP_INFO = 0x4E57  # Only Nearwire knows it. See protocol/wire/own_options.hpp.
 TCP_BYTES_RECEIVED = struct.Struct("128xQ")  # in tcp_info
 IS_LATE = "HANDS_LATE" in os.environ
+HAS_HEIRS = "HANDS_HEIRS" in os.environ
 dice = random.Random()
 
 
@@ -247,6 +250,42 @@ class End:
         if ended != end or (len(got) < len(data) and end == "EOF"):
             raise Over(ended or "too many bytes")
 
+    def chatter(self, times, rest=0):
+        """Moves the connection to rings."""
+        for _ in range(times):
+            with self.asking():
+                self.link.sendall(b".")
+                if (heard := by_recv(self.link, 1)) != (b".", ""):
+                    raise Over(heard[1] or "wrong bytes")
+            if rest:
+                time.sleep(rest)
+
+    def talk_beside_idle_child(self, messages):
+        """Returns in the parent or in the child, and the other ends."""
+        self.is_plain = True
+        self.chatter(20, 0.0005)
+        gate, opener = os.pipe()
+        fate = dice.choice(["goes on", "lingers", "exits", "is killed"])
+        if child := os.fork():
+            self.chatter(20, 0.0005)
+            self.send(messages[self.calls])
+            self.facts["first_hand_over"] = [f"parent {fate}", unread_in_ring(self.link)]
+            self.rest(length_of_rest())
+            if fate == "goes on":
+                os.kill(child, signal.SIGKILL)
+                os.waitpid(child, 0)
+            else:
+                os.write(opener, json.dumps(self.facts).encode())
+                time.sleep(dice.uniform(0, 0.02) if fate == "lingers" else 0)
+                os.kill(os.getpid(), signal.SIGKILL) if fate == "is killed" else os._exit(0)
+        else:
+            self.facts = json.loads(os.read(gate, 65536))
+            self.rest(length_of_rest())
+        os.close(gate)
+        os.close(opener)
+        self.is_plain = False
+        self.expect(messages[not self.calls])
+
     def converse(self, key):
         self.facts["key"] = key.hex()
         script = random.Random(key)
@@ -256,14 +295,13 @@ class End:
 
         self.facts["ending"] = ending = script.choice(ENDINGS)
         self.note(outcome=None)
-        for rounds_left in reversed(range(2 if IS_LATE else scaled(script, 30))):
+        if HAS_HEIRS:
+            self.talk_beside_idle_child([draw(16 << 10), draw(16 << 10)])
+        rounds = script.choice([0, 0, 1]) if HAS_HEIRS else 2 if IS_LATE else scaled(script, 30)
+        for rounds_left in reversed(range(rounds)):
             # In half of the late conversations, the first hand-over is that of the ending.
             self.is_plain = IS_LATE and (rounds_left > 0 or script.random() < 0.5)
-            for _ in range(script.choice([12 * IS_LATE, 12])):  # chatter, which moves the connection to rings
-                with self.asking():
-                    self.link.sendall(b".")
-                    if (heard := by_recv(self.link, 1)) != (b".", ""):
-                        raise Over(heard[1] or "wrong bytes")
+            self.chatter(script.choice([12 * IS_LATE, 12]))
             # Both write before either reads. Only one writes more than any buffer holds.
             messages = script.sample([draw(16 << 10), draw(6 << 20)], 2)
             self.send(messages[self.calls])
@@ -337,12 +375,31 @@ def report(status):
         print(f"a process ended with status {status:#x}", flush=True)
 
 
+def pass_to_worker(link, record, calls):
+    """Returns once the worker and its descendants have ended."""
+    own, workers = socket.socketpair()
+    if (worker := os.fork()) == 0:
+        link.close()
+        End(socket.socket(fileno=socket.recv_fds(workers, 1, 1)[1][0]), record, calls).run()
+        os._exit(0)
+    with own:
+        with link, workers:
+            socket.send_fds(own, [b"x"], [link.fileno()])
+            time.sleep(length_of_rest() / 10)
+        own.recv(1)
+    report(os.waitpid(worker, 0)[1])
+    dice.seed(dice.random())
+
+
 def work(record, listener, address):
     while not address or not os.path.exists(sys.argv[1] + ".stop"):
         try:
             link = socket.create_connection((address, PORT)) if address else listener.accept()[0]
         except OSError:
             time.sleep(0.1)
+            continue
+        if HAS_HEIRS:
+            pass_to_worker(link, record, bool(address))
             continue
         # At times a child takes the whole connection, as in a forking server.
         heir = os.fork() if dice.random() < 0.25 else None

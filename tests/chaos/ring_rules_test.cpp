@@ -160,6 +160,14 @@ TEST_F(RingRules, WantFivePercentOfAStylesCoResidentBytesWhateverTheExcuse) {
   EXPECT_THAT(breaches(), testing::ElementsAre(HasSubstr("go: rings carried 2.0%")));
 }
 
+TEST_F(RingRules, ExcuseASmallGroupOnlyByAFault) {
+  add("poll", Traffic::kSmall, 64 * kMiB, 1);
+  add("go", Traffic::kSmall, 16 * kMiB, 0);
+  EXPECT_THAT(breaches(), testing::ElementsAre(HasSubstr("go: rings carried 0.0%")));
+  timeline.faults.push_back({FaultKind::kRlimits, {kStart, kStart + kLength}, {kReader}});
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(RingRules, TakeVmsForCoResidentUnlessTheRecordSaysOtherwise) {
   add("go", Traffic::kBulk, 64 * kMiB, 0);
   timeline.places.clear();

@@ -49,7 +49,8 @@ class Soak:
         peer = [self.lab.addr(ANSWERERS)] if vm == CALLERS else []
         seed = f"{self.options.seed}.{len(self.programs)}"
         command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
-        variables = {f"HANDS_{name.upper()}": "1" for name in ("late", "plain") if vars(self.options)[name]}
+        modes = ("late", "heirs", "plain")
+        variables = {f"HANDS_{name.upper()}": "1" for name in modes if vars(self.options)[name]}
         # By default about one in a hundred of these short connections is judged to be worth rings.
         variables["NEARWIRE_EAGER"] = "1"
         self.programs.append(self.lab.start(vm, *command, plain=self.options.plain, env=variables))
@@ -182,7 +183,8 @@ class Soak:
         hand_overs = [end["first_hand_over"] for end in ends if end["first_hand_over"]]
         on_rings = collections.Counter(kind for kind, unread in hand_overs if unread > 0)
         are_few = on_rings.total() < max(0.05 * len(ends), 0.2 * len(hand_overs))
-        if self.options.late and are_few and not self.options.plain:
+        are_counted = self.options.late or self.options.heirs
+        if are_counted and are_few and not self.options.plain:
             breaches.append("few sockets changed hands on unread ring bytes")
         if self.lacks_a_strike():
             breaches.append("no worker was killed in a hand-back")
@@ -190,7 +192,7 @@ class Soak:
         print(dict(collections.Counter(each["fault"].split()[0] for each in self.faults)))
         print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
         print(f"{users} of {len(whole)} ends that finished as planned read from rings")
-        if self.options.late:
+        if are_counted:
             print(f"{on_rings.total()} of {len(hand_overs)} first hand-overs had unread ring bytes")
             print(dict(on_rings))
         print(f"{sum(not end['keepalive'] for end in ends)} ends had no keepalive")
@@ -208,6 +210,7 @@ def main(words=None):
     parser.add_argument("--faults", nargs="+", choices=sorted({*FAULTS, *STRIKES}), default=FAULTS)
     parser.add_argument("--rest", type=float, default=3, help="the most seconds between faults")
     parser.add_argument("--late", action="store_true", help="change hands only once a connection is on rings")
+    parser.add_argument("--heirs", action="store_true", help="pass sockets to workers with idle children")
     parser.add_argument("--plain", action="store_true", help="without Nearwire, as a control")
     options = parser.parse_args(words)
     options.folder.mkdir()

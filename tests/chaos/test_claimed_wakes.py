@@ -40,7 +40,7 @@ def futex_of_a_sleeper_with_no_timeout(process):
 
 def test_the_reader_still_hears_the_kernel(make_lab):
     lab = make_lab(1, 2)
-    eager = {"NEARWIRE_EAGER": "wait"}
+    eager = {"NEARWIRE_EAGER": "patient"}
     readers = lab.serve("vm0", 7000, PYTHON, "-c", READERS, env=eager)
     lab.start("vm1", PYTHON, "-c", WRITER, lab.addr("vm0"), env=eager)
     wait_until(lambda: sum(lab.totals()[path] for path in ("shm_bytes", "tcp_bytes")) == 80, "the last echo")

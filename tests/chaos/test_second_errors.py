@@ -5,7 +5,7 @@ The kernel's own read then gives EOF for ever. However the writer next looks, it
 
 import itertools
 import json
-import time
+import signal
 from subprocess import PIPE
 
 import pytest
@@ -69,9 +69,9 @@ CASES = list(itertools.product(WAYS, ["", "last"]))
 @pytest.mark.parametrize("cause", ["keepalive", "crash"])
 def test_the_writer_sees_a_reset(make_lab, cause):
     lab = make_lab(1, 2)
-    writers = {}
+    readers, writers = [], {}
     for port, (plain, (way, last_words)) in enumerate(itertools.product([True, False], CASES), 7000):
-        lab.start("vm1", PYTHON, "-c", READER, port, last_words, plain=plain)
+        readers.append(lab.start("vm1", PYTHON, "-c", READER, port, last_words, plain=plain))
         command = (PYTHON, "-c", WRITER, lab.addr("vm1"), port, way, cause)
         writers[plain, way, last_words] = lab.start("vm0", *command, plain=plain, stdin=PIPE)
 
@@ -83,7 +83,7 @@ def test_the_writer_sees_a_reset(make_lab, cause):
     for writer in writers.values():
         print(file=writer.stdin, flush=True)
         writer.wait_for_output("sent")
-    time.sleep(0.3)
+    assert {reader.wait(60) for reader in readers} == {-signal.SIGKILL}
     if cause == "crash":
         lab.cli("lab", "crash", "vm1")
     else:

@@ -14,4 +14,10 @@ add_custom_target(container_programs ALL DEPENDS ${programs}/container_ask_musl 
 add_pytest(containers.podman test_podman.py)
 add_pytest(containers.entry_points test_entry_points.py)
 add_pytest(containers.containerd test_containerd.py)
-add_pytest(containers.kubernetes test_kubernetes.py PROCESSORS 4 TIMEOUT 900)
+add_pytest(containers.chart_script test_chart_script.py PROCESSORS 1)
+add_pytest(containers.kubernetes test_kubernetes.py PROCESSORS 2 TIMEOUT 900)
+add_fixture(kubernetes 1 "import cluster\ncluster.conda_program('kubelet', *cluster.PACKAGES)")
+foreach(selection another_build late_runtime plugin runs_on time_limit runc_alone bare_criu sleeper the_lab
+        pre_dumps relatives partners_move younger_machine)
+  add_pytest(containers.moves.${selection} test_moves.py SELECT ${selection} TIMEOUT 1500)
+endforeach()

@@ -9,6 +9,8 @@ from pathlib import Path
 from harness import BUILD, NEARWIRE, Process, wait_until
 
 RUNTIME = BUILD / "bin/nearwire-runc"
+PATH = "PATH=/opt/bin:/usr/sbin:/usr/bin"
+PATIENCE = 300  # seconds, which are enough under emulation on a shared core
 # What runtimes write under /etc, /var and /opt lands in `folder`, and what they write elsewhere in memory.
 PREPARE = """
 for top in etc var opt; do
@@ -43,7 +45,7 @@ class ContainerHost:
     def __enter__(self):
         isolate = ["unshare", "--net", "--mount", "--uts", "--pid", "--fork", "--kill-child", "--mount-proc"]
         self._holder = Process([*isolate, "sh", "-ec", PREPARE, str(self.folder)])
-        self._holder.wait_for_output("ready")
+        self._holder.wait_for_output("ready", PATIENCE)
         [self._init] = Path(f"/proc/{self._holder.pid}/task/{self._holder.pid}/children").read_text().split()
         return self
 
@@ -52,7 +54,7 @@ class ContainerHost:
         for process in self._processes:
             process.kill_group()
             print(f"--- {' '.join(process.args[8:])[:200]}\n{process.output()[-3000:]}")
-        wait_until(self._remove_cgroups, "the containers' cgroups to empty")
+        wait_until(self._remove_cgroups, "the containers' cgroups to empty", PATIENCE)
 
     def make_cgroup(self):
         for mount in cgroup_mounts():
@@ -74,9 +76,9 @@ class ContainerHost:
 
     def _inside(self, command):
         enter = ["nsenter", f"--target={self._init}", "--net", "--mount", "--uts", "--pid", "env", "-i"]
-        return [*enter, "PATH=/usr/sbin:/usr/bin", *map(str, command)]
+        return [*enter, PATH, *map(str, command)]
 
-    def run(self, *command, check=True, timeout=120, **options):
+    def run(self, *command, check=True, timeout=PATIENCE, **options):
         if "input" not in options:
             options["stdin"] = subprocess.DEVNULL
         argv = self._inside(command)
@@ -88,12 +90,17 @@ class ContainerHost:
         self._processes.append(Process(self._inside(command), **options))
         return self._processes[-1]
 
+    def link_to(self, other, name):
+        """Joins two hosts by a link, which has that name in each."""
+        ends = [name, "netns", self._init, "type", "veth", "peer", name, "netns", other._init]
+        subprocess.run(["ip", "link", "add", *ends], check=True)
+
     def write(self, path, text):
-        self.run("install", "-D", "-m", "644", "/dev/stdin", path, input=text)
+        self.run("install", "-D", "-m", "644", "/dev/fd/0", path, input=text)
 
     def start_agent(self):
         agent = self.start(NEARWIRE, "agent")
-        agent.wait_for_output("agent_ready")
+        agent.wait_for_output("agent_ready", PATIENCE)
         return agent
 
     def ask(self, *words):

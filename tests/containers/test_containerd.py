@@ -1,14 +1,13 @@
 """Unchanged images under Debian's containerd, with nearwire-runc as its runtime."""
 
 import json
-from pathlib import Path
 
 import pytest
 from container_host import RUNTIME
 from harness import BUILD, NEARWIRE, wait_until
 from images import image, write_test_images
+from test_podman import BLOCKS, CONNECTION_LOST
 
-CONNECTION_LOST = 3
 BRIDGE = {"type": "bridge", "bridge": "shop0", "ipam": {"type": "host-local", "subnet": "10.22.0.0/24"}}
 
 
@@ -28,17 +27,6 @@ def start(host, name, kind, *arguments):
     return host.start("ctr", "run", "--runc-binary", RUNTIME, *options, *container)
 
 
-@pytest.mark.parametrize("key", ["runc", '"runc"', "'runc'"])
-def test_the_charts_script_adds_its_runtime_once_however_runc_is_spelt(host, key):
-    script = Path(__file__).resolve().parents[2] / "packaging/kubernetes/chart/files/configure-containerd"
-    config = host.folder / "config.toml"
-    table = f'[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.{key}]'
-    config.write_text(f'version = 2\n{table}\nruntime_type = "io.containerd.runc.v2"\n')
-    for _ in range(2):
-        host.run("sh", script, config, RUNTIME, "true")
-    assert config.read_text().count(f'BinaryName = "{RUNTIME}"') == 1
-
-
 @pytest.mark.parametrize("with_plugin", [False, True])
 def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, with_plugin):
     def vm(name):
@@ -52,8 +40,8 @@ def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, with_plugin)
     start(host, "idle", "glibc")
     host.expect_rings(*map(vm, ["server", "musl", "glibc"]))
     wait_until(lambda: host.run("ctr", "task", "list").stdout.count("RUNNING") == 4, "every container")
-    done = host.run("ctr", "task", "exec", "--exec-id", "one", "idle", "/program", address, 1000)
-    assert done.stdout == "checked\n" and host.ring_bytes(vm("idle")) > 0.9 * 1000 * 4096
+    done = host.run("ctr", "task", "exec", "--exec-id", "one", "idle", "/program", address, BLOCKS)
+    assert done.stdout == "checked\n" and host.ring_bytes(vm("idle")) > 0.9 * BLOCKS * 4096
 
     host.run("ctr", "task", "kill", "--signal", "KILL", "server")
     assert [client.wait(30) for client in clients] == [CONNECTION_LOST] * 2

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import yaml
 from cluster import Cluster
 from debian_system import build_package, make_debian
 from harness import NEARWIRE, wait_until
@@ -74,6 +75,27 @@ def state_of(cluster, pod):
     return cluster.get("pod", pod)["status"]["containerStatuses"][0]["state"]
 
 
+MONITORING = ["metricsPort=9740", "monitoring.traffic=true", "monitoring.dashboard=true"]
+
+
+def check_monitoring(cluster):
+    cluster.kubectl("rollout", "status", "deployment/nearwire-traffic", "--timeout=100s")
+    scrape = "exec 3<>/dev/tcp/$POD_ADDRESS/9741; printf 'GET /metrics HTTP/1.0\\r\\n\\r\\n' >&3; cat <&3"
+    pair = 'client_workload="client",server_namespace="default",server_workload="server"'
+    pair += ',port="7000",path="shm"'
+
+    def metrics():
+        return cluster.kubectl("exec", "deployment/nearwire-traffic", "--", "bash", "-c", scrape, check=False)
+
+    wait_until(lambda: pair in metrics().stdout, "the pair's metrics", 90)
+    assert json.loads(cluster.get("configmap", "nearwire-dashboard")["data"]["nearwire.json"])["panels"]
+    values = "--set=image.repository=x,metricsPort=9740,monitoring.operator=true,monitoring.labels.by=us"
+    made = yaml.safe_load_all(cluster.helm("template", KUBERNETES / "chart", values).stdout)
+    (alerts,) = [each for each in made if each["kind"] == "PrometheusRule"]
+    assert alerts["spec"] == yaml.safe_load((KUBERNETES / "chart/files/alerts.yaml").read_text())
+    assert alerts["metadata"]["labels"]["by"] == "us"
+
+
 def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstall(host, cluster):
     cluster.start_containerd([build_agent_image(host), *write_test_images(host.folder)])
     cluster.start_kubernetes()
@@ -91,10 +113,11 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
     wait_until(lambda: "default/victim" not in host.vms(), "the killed pod to be removed")
 
     key = cluster.get("secret", "nearwire-fleet")["data"]
-    deploy(cluster, "upgrade", "settings.budget=64Mi")
+    deploy(cluster, "upgrade", "settings.budget=64Mi", *MONITORING)
     assert host.ask("status")["hosts"][0]["budget_bytes"] == 64 << 20
     assert cluster.get("secret", "nearwire-fleet")["data"] == key
     host.expect_rings("default/server", "default/client")
+    check_monitoring(cluster)
 
     cluster.helm("uninstall", "nearwire")
     wait_until(lambda: "nearwire" not in cluster.kubectl("get", "pods").stdout, "the agent to go")

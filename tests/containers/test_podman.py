@@ -9,6 +9,7 @@ from images import CONTENTS, image, write_test_images
 
 SERVER = "10.88.0.10"
 CONNECTION_LOST = 3
+BLOCKS = 10_000  # A tenth of them take half a second, in which a busy machine pairs a connection.
 # There is no systemd here, and a test may not be allowed to raise its limits.
 SETTINGS = """
 [containers]
@@ -59,8 +60,8 @@ def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, podman):
     podman.start("idle", "musl")
     assert sorted(host.vms()) == ["glibc", "idle", "musl", "server"] and host.vms()["server"] == SERVER
     host.expect_rings("server", "musl", "glibc")
-    assert podman("exec", "idle", "/program", SERVER, 1000).stdout == "checked\n"
-    assert host.ring_bytes("idle") > 0.9 * 1000 * 4096
+    assert podman("exec", "idle", "/program", SERVER, BLOCKS).stdout == "checked\n"
+    assert host.ring_bytes("idle") > 0.9 * BLOCKS * 4096
     assert "nearwire" not in podman("diff", "idle").stdout
 
     podman("kill", "server")
@@ -145,3 +146,37 @@ def test_assess_names_the_containers_that_would_use_rings(host, podman):
     assert pair["ends"] == [{"vm": name, "program": "program"} for name in ("client", "server")]
     shares = {name: figures["byte_share"] for name, figures in report["classes"].items()}
     assert shares["rings"] > 0 and shares["host"] > 0 and shares["rings"] + shares["host"] > 0.99
+
+
+def like_crio(*own):
+    """The options with which podman stands in for CRI-O, for a pod that has these annotations of its own."""
+    keys = ["cri-o.ContainerType=container", "cri-o.SandboxName=k8s_web_shop_1_0"]
+    keys += ["pod.name=web", "pod.namespace=shop"]
+    chosen = ["nearwire/name=chosen", "nearwire/tenant=chosen"]
+    return [f"--annotation={each}" for each in (*chosen, *own, *(f"io.kubernetes.{key}" for key in keys))]
+
+
+def names_and_tenants(host):
+    return [(vm["name"], vm["tenant"]) for vm in host.ask("vm", "list")]
+
+
+def test_a_pod_of_crio_is_one_vm_whose_owner_chooses_neither_name_nor_tenant(host, podman):
+    host.start_agent()
+    podman.start_server(*like_crio())
+    podman.start("client", "glibc", SERVER, options=["--network=container:server", *like_crio()])
+    assert names_and_tenants(host) == [("shop/web", "kubernetes")]
+    host.expect_rings("shop/web")
+
+
+@pytest.mark.parametrize(
+    "forged, expected",
+    [
+        (["nearwire/enabled=false", "nearwire/adopted=true"], [("shop/web", "kubernetes")]),
+        (["io.kubernetes.cri.container-type=sandbox", "io.kubernetes.cri.sandbox-name=chosen"], []),
+        (["io.kubernetes.cri.container-type=sandbox", "nearwire/adopted=true"], []),
+    ],
+)
+def test_a_pod_of_crio_gains_nothing_by_forged_annotations(host, podman, forged, expected):
+    host.start_agent()
+    podman.start_server(*like_crio(*forged))
+    assert names_and_tenants(host) == expected

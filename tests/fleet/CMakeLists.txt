@@ -3,9 +3,9 @@ find_package(GTest REQUIRED)
 add_library(fleet_simulation STATIC referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet nearwire_repair)
 
-add_executable(fleet_test alarm_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp missing_test.cpp
-               protocol_test.cpp restart_test.cpp second_faults_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
-target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gtest_main)
+add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp
+               overload_test.cpp protocol_test.cpp restart_test.cpp restarted_judge_test.cpp second_faults_test.cpp store_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
+target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gmock GTest::gtest_main)
 # In shards, which run side by side. With a sanitizer all of them together take five minutes.
 foreach(shard RANGE 3)
   add_test(NAME fleet_protocol.${shard} COMMAND fleet_test --gtest_random_seed=1)
@@ -19,12 +19,19 @@ target_link_libraries(fleet_schedules PRIVATE fleet_simulation)
 add_executable(fleet_measure measure.cpp)
 target_link_libraries(fleet_measure PRIVATE fleet_simulation)
 
+add_executable(fleet_crowd crowd.cpp)
+target_link_libraries(fleet_crowd PRIVATE nearwire_fleet)
+
 include(../support/pytest.cmake)
-add_pytest(fleet_crashes test_crashes.py PROCESSORS 2 TIMEOUT 400)
+add_pytest(fleet_large test_large_fleet.py PROCESSORS 3 TIMEOUT 400)
+# Its stand-ins for 999 hosts are one process, and what they acknowledge late is rightly repeated.
+set_quiet(fleet_large)
+add_pytest(fleet_crashes test_crashes.py TIMEOUT 400)
 # Its 2 s start before the lab cuts a link, which other labs can hold up, and the demo takes the same two cores.
-set_tests_properties(fleet_crashes PROPERTIES RUN_SERIAL ON)
-add_pytest(fleet_networks test_networks.py PROCESSORS 2 TIMEOUT 400)
-add_pytest(fleet_upgrade test_mixed_fleet.py PROCESSORS 4 TIMEOUT 1500
+set_quiet_links(fleet_crashes)
+add_pytest(fleet_networks test_networks.py TIMEOUT 400)
+add_pytest(fleet_operations test_operations.py TIMEOUT 400 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
+add_pytest(fleet_upgrade test_mixed_fleet.py TIMEOUT 1500
            ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/upgrade:${PROJECT_SOURCE_DIR}/tests/agent)
 # The emulated kernel has IPVS, which this machine's may lack.
 add_test(NAME fleet_ipvs

@@ -15,7 +15,7 @@ constexpr Time kPromise = 2s;
 
 class Evidence : public testing::Test {
  protected:
-  Simulation& start(size_t hosts, Time patience = Detector::kPatience) {
+  Simulation& start(size_t hosts, Time patience = kPatience) {
     return fleet_.emplace(
         hosts, 2, seed,
         Simulation::Options{.clocks_differ = true, .note_condemned = false, .patience = patience});
@@ -308,7 +308,7 @@ TEST_F(Evidence, FalseVerdictsAreNoCommonerThanTheSumSays) {
   fleet.loss = kLoss;
   fleet.run(kSpan);
   const double unanswered = 1 - (1 - kLoss) * (1 - kLoss);
-  const double most = static_cast<double>(kSpan / Detector::kHeartbeat) * std::pow(unanswered, kEchoes);
+  const double most = static_cast<double>(kSpan / kHeartbeat) * std::pow(unanswered, kEchoes);
   const auto verdicts = static_cast<double>(fleet.machines[0].agent->counters().verdicts);
   RecordProperty("verdicts", std::to_string(verdicts) + " of at most " + std::to_string(most));
   EXPECT_LT(verdicts, most);

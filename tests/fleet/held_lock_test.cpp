@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "../sockets/connection.hpp"
-#include "agent/fleet/sweep.hpp"
-#include "agent/fleet/sweeper.hpp"
+#include "agent/fleet/check/sweep.hpp"
+#include "agent/fleet/check/sweeper.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "sockets/options.hpp"

@@ -9,32 +9,32 @@ namespace {
 
 // `action` returns the time to the slowest verdict, if it has one.
 void report(Simulation& fleet, const char* what, const std::function<Time()>& action) {
-  for (auto& machine : fleet.machines) {
-    machine.packets = 0;
-    machine.work = {};
-    machine.condemned.clear();
-  }
+  const size_t earlier = fleet.condemnations();
   const Time start = fleet.now;
   const Time slowest = action();
   double packets = 0;
   double work = 0;
   size_t most_packets = 0;
   double most_work = 0;
-  for (const auto& machine : fleet.machines) {
+  for (auto& machine : fleet.machines) {
     const double milliseconds = std::chrono::duration<double, std::milli>(machine.work).count();
     packets += static_cast<double>(machine.packets);
     work += milliseconds;
     most_packets = std::max(most_packets, machine.packets);
     most_work = std::max(most_work, milliseconds);
+    machine.packets = 0;
+    machine.work = {};
   }
   const auto hosts = static_cast<double>(fleet.machines.size());
   fmt::print("| {} | {} | {:.0f} | {} | {:.2f} | {:.2f} | {} | {} |\n", what, (fleet.now - start) / 1s,
-             packets / hosts, most_packets, work / hosts, most_work, slowest.count(), fleet.condemnations());
+             packets / hosts, most_packets, work / hosts, most_work, slowest.count(),
+             fleet.condemnations() - earlier);
+  std::fflush(stdout);
 }
 
 void measure(size_t hosts, size_t vms_per_host) {
   Simulation fleet(hosts, vms_per_host, std::random_device()(), {.measure_work = true});
-  fleet.run(5s);
+
   fmt::print(
       "| Event | Seconds | Packets a host | most | CPU ms a host | most | Slowest verdict, ms | Verdicts "
       "|\n");
@@ -48,6 +48,7 @@ void measure(size_t hosts, size_t vms_per_host) {
     fleet.run(3s);
     return fleet.slowest(vm, start, observers);
   };
+  report(fleet, "All have joined", [&] { return wait(1s); });
   report(fleet, "Nothing", [&] { return wait(10s); });
   report(fleet, "100 migrations", [&] {
     for (size_t move = 0; move < 100; ++move) {
@@ -74,6 +75,11 @@ void measure(size_t hosts, size_t vms_per_host) {
     fleet.crash_host(9);
     return await_verdict(9);
   });
+  report(fleet, "A 25th of the hosts crash", [&] {
+    for (size_t host = 0; host < hosts / 25; ++host) fleet.crash_host(10 + host);
+    return await_verdict(10);
+  });
+  report(fleet, "Nothing, with those silent", [&] { return wait(10s); });
   report(fleet, "Every other host is cut off", [&] {
     for (size_t host = 0; host < hosts; host += 2) fleet.machines[host].side = 1;
     return await_verdict(4, [](const auto& machine) { return machine.side == 0; });

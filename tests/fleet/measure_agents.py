@@ -95,4 +95,5 @@ def main(hosts, vms):
         print_delays(lab, "Host")
 
 
-main(int(sys.argv[1]), int(sys.argv[2]))
+if __name__ == "__main__":
+    main(int(sys.argv[1]), int(sys.argv[2]))

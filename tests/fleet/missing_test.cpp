@@ -11,10 +11,15 @@ constexpr size_t kOldHost = 1;
 constexpr size_t kVm = 1;
 constexpr uint64_t kSeed = 1;
 // As after a host's crash, with the simulation's delay of a sweep.
-constexpr Time kLatest = Detector::kPatience + 150ms;
+constexpr Time kLatest = kPatience + 150ms;
 
 bool is_elsewhere(const Simulation::Machine& machine) {
   return machine.host.endpoint.port != kOldHost + 1;
+}
+
+std::vector<AddressRecord> records_in(const Node::Datagram& datagram) {
+  const std::string_view bytes = datagram.bytes;
+  return decode(bytes.substr(0, bytes.size() - sizeof(Secret::Tag)), 0ms).value().records;
 }
 
 TEST(MissingVm, IsCondemnedInTimeWhoeverIsCutOffBeforeItsBurial) {
@@ -47,10 +52,10 @@ TEST(MissingVm, ALostReportIsRepeated) {
   fleet.loss = 1;
   fleet.lose_in_transit(kVm, kOldHost);
   fleet.loss = 0;
-  fleet.run(Detector::kHeartbeat + 10ms);
+  fleet.run(kHeartbeat + 10ms);
   fleet.machines[kOldHost].agent.reset();
   fleet.run(5s);
-  EXPECT_LE(fleet.slowest(kVm, crashed, is_elsewhere), kLatest + Detector::kHeartbeat);
+  EXPECT_LE(fleet.slowest(kVm, crashed, is_elsewhere), kLatest + kHeartbeat);
   EXPECT_EQ(fleet.condemnations(), kHosts - 1);
 }
 
@@ -66,16 +71,18 @@ TEST(MissingVm, OneThatIsAnnouncedInAShortCutKeepsItsConnections) {
   fleet.run(5s);
   EXPECT_EQ(fleet.condemnations(), 0);
   fleet.tap = [](const Node::Datagram& datagram, const Endpoint&) {
-    const std::string_view bytes = datagram.bytes;
-    EXPECT_NE(decode(bytes.substr(0, bytes.size() - sizeof(Secret::Tag)), 0ms).value().kind,
-              DatagramKind::kMissing);
+    EXPECT_TRUE(records_in(datagram).empty());
   };
   fleet.run(1s);
 }
 
 TEST(MissingVm, AReportThatComesAfterTheArrivalCountsForNothing) {
   Simulation fleet(kHosts, 2, kSeed);
-  fleet.cut = [](size_t from, size_t to) { return from == 3 && to == kOldHost; };
+  fleet.cut = [](size_t, size_t to) { return to == kOldHost; };
+  size_t reports = 0;
+  fleet.tap = [&](const Node::Datagram& datagram, const Endpoint&) {
+    reports += std::ranges::count(records_in(datagram), Stage::kMissing, &AddressRecord::stage);
+  };
   fleet.migrate(kVm, kOldHost, 3);
   fleet.run(10ms);
   Node& old_host = *fleet.machines[kOldHost].agent;
@@ -83,6 +90,8 @@ TEST(MissingVm, AReportThatComesAfterTheArrivalCountsForNothing) {
   fleet.run(150ms);
   for (auto& machine : fleet.machines)
     EXPECT_NE(machine.agent->directory().dossier(Simulation::key(kVm))->is_adrift(), is_elsewhere(machine));
+  EXPECT_GE(reports, kHosts - 1);
+  fleet.cut = [](size_t from, size_t to) { return from == 3 && to == kOldHost; };
   fleet.run(5s);
   EXPECT_EQ(fleet.condemnations(), 0);
 }

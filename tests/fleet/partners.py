@@ -46,6 +46,8 @@ class Partner:
 def act(lab, *words):
     """Runs a lab command, and returns a time from just before it."""
     before = time.time()
+    if words[0] == "crash":  # The command may wait long for the kernel's lock on links, while the VM lives.
+        return max(before, json.loads(lab.cli("lab", *words, "--json").stdout)["at_ns"] / 1e9 - 0.05)
     lab.cli("lab", *words)
     return before
 

@@ -89,7 +89,7 @@ TEST_P(Fleet, NorDoSeveralWithOneProbesTimeBetweenThem) {
     split([&](size_t host) { return host == last; });
     fleet.run(990ms);
     split([](size_t) { return false; });
-    fleet.run(Detector::kTick);
+    fleet.run(kTick);
   }
   fleet.run(3s);
   EXPECT_EQ(fleet.condemnations(), 0);

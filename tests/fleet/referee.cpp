@@ -167,12 +167,12 @@ bool Referee::was_heard(size_t judge, size_t host) const {
     delay = std::max(delay, moment.hosts[judge].queue);
   // Only a silence of the full length counts then, in which the host was cut off and not just delayed.
   Time silence{};
-  for (const Moment& moment : moments(fleet_.now - delay - Detector::kPatience - kStep, fleet_.now)) {
+  for (const Moment& moment : moments(fleet_.now - delay - kPatience - kStep, fleet_.now)) {
     bool audible = false;
     for (size_t witness = 0; witness < moment.hosts.size(); ++witness)
       audible |= witness != host && moment.is_open(judge, witness) && moment.is_open(witness, host);
     silence = audible ? 0ms : silence + kStep;
-    if (delay > 0ms && silence >= Detector::kPatience - 2 * kStep) return false;
+    if (delay > 0ms && silence >= kPatience - 2 * kStep) return false;
   }
   return true;
 }
@@ -196,11 +196,11 @@ void Referee::check_reset(size_t socket, size_t judge) {
   };
   // Its own host has said that it is dead, so only its answers can keep it.
   if (fleet_.runs[far.run].misreported &&
-      std::ranges::any_of(moments(fleet_.now - Detector::kPatience, fleet_.now), is_mute)) {
+      std::ranges::any_of(moments(fleet_.now - kPatience, fleet_.now), is_mute)) {
     ++findings_.partition_resets;
     return;
   }
-  if (std::ranges::count_if(moments(fleet_.now - Detector::kPatience, fleet_.now), is_mute) * kStep > 1s) {
+  if (std::ranges::count_if(moments(fleet_.now - kPatience, fleet_.now), is_mute) * kStep > 1s) {
     for (const Moment& moment : moments(fleet_.now - 2 * kPromise, fleet_.now)) {
       if (far.run < moment.runs.size())
         hosts.insert(moment.runs[far.run].registered_at.begin(), moment.runs[far.run].registered_at.end());
@@ -216,7 +216,7 @@ void Referee::check_reset(size_t socket, size_t judge) {
              !moment.is_open(moment.runs[own].host, moment.runs[far.run].host);
     };
     if (!knows_where(judge, far.run) &&
-        std::ranges::any_of(moments(fleet_.now - Detector::kPatience, fleet_.now), is_silenced) &&
+        std::ranges::any_of(moments(fleet_.now - kPatience, fleet_.now), is_silenced) &&
         !std::ranges::all_of(moments(fleet_.now - 1s, fleet_.now), could_learn)) {
       ++findings_.partition_resets;
       return;

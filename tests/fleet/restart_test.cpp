@@ -26,17 +26,16 @@ class Restart : public testing::Test {
   std::optional<Time> run_agent(Time from, Time until, const std::function<bool(Time)>& answers) {
     const Endpoint other = Endpoint::parse("[2001:db8::2]:7946");
     Store store(folder_, 1);
-    Detector detector(Endpoint::parse("[2001:db8::1]:7946"));
-    detector.admit(other);
-    for (const Detector::Suspect& suspect : store.load().suspects) detector.resume(suspect, kCut + from);
-    for (Time time = from; time < until; time += Detector::kTick) {
-      const Detector::ProbeRound round = detector.tick(kCut + time);
-      store.save_suspects(detector.suspects());
-      EXPECT_TRUE(store.flush(10s));
+    Membership membership(Endpoint::parse("[2001:db8::1]:7946"));
+    membership.admit(other);
+    for (const Membership::Suspect& suspect : store.load().suspects) membership.resume(suspect, kCut + from);
+    for (Time time = from; time < until; time += kTick) {
+      const Membership::ProbeRound round = membership.tick(kCut + time);
+      store.save_suspects(membership.suspects());
       if (!round.judged.empty()) return time;
       if (!round.echo.empty() && answers(time)) {
-        detector.note_round_trip(kCut + time, kCut + time);
-        detector.heard(other, kCut + time);
+        membership.link.note_round_trip(kCut + time, kCut + time);
+        membership.heard(other, kCut + time);
       }
     }
     return std::nullopt;

@@ -343,8 +343,7 @@ class Schedule {
     const size_t host = cast_host();
     Simulation::Machine& machine = fleet_.machines[host];
     if (!machine.working()) return;
-    const Simulation::Files backup{machine.agent->directory().everything(), machine.agent->departures(),
-                                   machine.agent->detector().suspects()};
+    const Simulation::Files backup = machine.saved();
     tell("host {}'s files are copied", host);
     after(duration(), [=, this, &machine, boot = machine.host.boot] {
       if (!machine.working() || machine.host.boot != boot) return;

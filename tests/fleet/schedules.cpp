@@ -18,9 +18,9 @@ int main(int argc, char** argv) {
   const size_t hosts = number(1, 0);
   const uint64_t count = number(2, 0);
   const uint64_t first = number(3, std::random_device()());
-  if (hosts < 2 || hosts > 1000 || count == 0) {
+  if (hosts < 2 || hosts > 5000 || count == 0) {
     fmt::print(stderr,
-               "usage: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]], with 2 to 1000 hosts\n");
+               "usage: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]], with 2 to 5000 hosts\n");
     return 2;
   }
   std::atomic<uint64_t> next = first;

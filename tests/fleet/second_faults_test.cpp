@@ -37,6 +37,42 @@ TEST(SecondFault, ARackThatDiesAtOnceLeavesTimeForTheSweeps) {
   }
 }
 
+// It has a connection before the old owner's death is reported. Then a queue holds its answers, and its agent
+// is cut off.
+TEST(SecondFault, AStandbyThatCannotBeAnnouncedKeepsItsConnections) {
+  constexpr size_t kJudge = 0;
+  constexpr size_t kOld = 1;
+  constexpr size_t kStandby = 2;
+  constexpr size_t kHosts = 3;
+  for (uint64_t seed = test_seed(); seed < test_seed() + 400; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto up_to = [&](Time most) { return Time(random() % most.count()); };
+    const auto either = [&](auto one, auto other) { return random() % 2 == 0 ? one : other; };
+    Simulation fleet(kHosts, 2, seed, kSockets);
+    Simulation::Machine& standby = fleet.machines[kStandby];
+    const size_t old = fleet.run_of(kOld);
+    const size_t doomed = fleet.connect(kJudge, kOld);
+    if (either(true, false)) fleet.connect(kHosts + kJudge, kHosts + kStandby);
+    standby.agent_cut_off = true;
+    fleet.run(up_to(3s));
+    fleet.runs[old].died = fleet.now;
+    fleet.start_vm(kOld, kStandby);
+    const size_t kept = fleet.connect(kJudge, kOld, either(Traffic::kBusy, Traffic::kIdle));
+    fleet.run(up_to(300ms));
+    fleet.leave(old, kOld, true);
+    fleet.at(fleet.now + up_to(3s), [&] { standby.agent_cut_off = false; });
+    fleet.run(kTick + up_to(1500ms));
+    const size_t receiver = kHosts + either(kJudge, kOld);
+    fleet.connect(kStandby, receiver, either(Traffic::kBulk, Traffic::kDatagrams));
+    *either(&standby.queue_out, &standby.queue_in) = up_to(3s);
+    fleet.run(kLongestQueue / 2);
+    standby.queue_out = standby.queue_in = 0ms;
+    fleet.run(kLongestQueue / 2);
+    EXPECT_TRUE(fleet.sockets[kept].open() && fleet.sockets[kept + 1].open()) << seed;
+    EXPECT_FALSE(fleet.sockets[doomed].open()) << seed;
+  }
+}
+
 // The hosts stand in a row, and each reaches only its neighbours.
 TEST(SecondFault, NewsCrossesAnyNumberOfHosts) {
   Simulation fleet(5, 1, test_seed(), kSockets);
@@ -242,7 +278,7 @@ TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
 
 TEST(Schedules, WithNextOwnersThatOnceLostAConnectionOrHidADeathDoSoNoLonger) {
   for (const int seed : {42004009, 42005025, 42009732, 42011689, 42017443, 42017650, 44022290, 72005186,
-                         81011521, 81036772, 81049090}) {
+                         81011521, 81036772, 81049090, 91020985}) {
     const Played played = play_schedule(3, seed, Repertoire::kLives);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }

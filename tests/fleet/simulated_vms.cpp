@@ -6,6 +6,7 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr Time kTalkEvery = 50ms;
+constexpr Time kWaitForReview = 1s;  // of a restored VM, behind others
 constexpr Time kAnswerRest = 500ms;  // net.ipv4.tcp_invalid_ratelimit
 
 }  // namespace
@@ -99,13 +100,11 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   const Resident& resident = runs[run].resident;
   runs[run].is_outsider = false;
   Registration vm{run, node.welcome(resident, arrival, local)};
-  vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kQuerySpread / 2));
+  vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kWaitForReview));
   if (arrival == Arrival::kNew) {
     vm.planner.suspect_all(local);
   } else {
-    for (const AddressKey& peer : node.young_addresses(local))
-      vm.planner.suspect(peer.address, local + kLongestStagger);
-    for (const AddressKey& peer : node.unsettled_addresses()) vm.planner.suspect(peer.address, local);
+    for (const AddressKey& peer : node.unsettled_addresses(local)) vm.planner.suspect(peer.address, local);
   }
   machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
   schedule_sweep(host, resident.keys[0]);
@@ -119,6 +118,22 @@ void Simulation::note_end(size_t host, size_t run) {
     if (other == host || (found != machines[other].vms.end() && found->second.run == run))
       leave(run, other, true);
   }
+}
+
+// As with a Sweeper's index, news reaches the VMs that have connections to it: now, and after a second
+// census.
+void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time made_from) {
+  if (sockets.empty()) return;
+  for (auto& [key, vm] : machines[host].vms) {
+    for (const size_t socket : runs[vm.run].sockets) {
+      const AddressKey& peer = runs[sockets[socket ^ 1].run].resident.keys[0];
+      if (sockets[socket].open() && sockets[socket].made >= made_from && peers.contains(peer))
+        vm.planner.suspect(peer.address, now + machines[host].clock);
+    }
+    schedule_sweep(host, key);
+  }
+  if (made_from == kNever)
+    at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); });
 }
 
 void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
@@ -176,6 +191,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.pleas) plead(socket->cookie);
   for (const Address& peer : orders.pings) ping(host, registration.run, peer);
   for (const ListedSocket* socket : orders.challenges) send_segment(socket->cookie, true);
+  machine.keepalives += orders.questions.size() + orders.pleas.size() + orders.challenges.size();
   std::vector<SocketQuery> queries = orders.for_node;
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
@@ -197,6 +213,7 @@ SocketQuery Simulation::query_about(size_t socket) const {
 }
 
 void Simulation::take_query(size_t host, SocketQuery query) {
+  if (query.state == SocketQuery::State::kSilenced) return;  // every VM has had the news
   Machine& machine = machines[host];
   for (auto& [key, registration] : machine.vms) {
     const LocalVm vm = local_vm(registration);
@@ -236,11 +253,11 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
   });
 }
 
-void Simulation::overhear(size_t from_run, size_t to_run) {
+void Simulation::overhear(size_t from_run, size_t to_run, bool is_stray) {
   const Run& run = runs[to_run];
   Machine& machine = machines[run.host];
   if (on_arrival) on_arrival(run.host, runs[from_run].resident.keys[0].address.text());
-  if (!machine.overhears(now)) return;
+  if (!machine.overhears(now, is_stray)) return;
   const auto found = machine.vms.find(run.resident.keys[0]);
   if (found == machine.vms.end() || found->second.run != to_run) return;
   machine.agent->overheard_by({run.resident, found->second.silence_from, found->second.departed},
@@ -304,7 +321,7 @@ void Simulation::keep_talking(size_t socket) {
   if (end.is_bulk() && own.audible() && runs[far.run].audible() && far.open() &&
       is_open(own.host, runs[far.run].host)) {
     far.heard = now;
-    overhear(end.run, far.run);
+    overhear(end.run, far.run, end.traffic == Traffic::kDatagrams);
   } else if (end.traffic != Traffic::kDatagrams) {
     send_segment(socket, false);
   }

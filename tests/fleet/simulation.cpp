@@ -2,10 +2,17 @@
 
 #include <arpa/inet.h>
 
+#include <thread>
+
 namespace nearwire::fleet {
 namespace {
 
 constexpr Time kMostClockDifference = 1000h;
+// A larger fleet would spend its time on cache misses. So its hosts boot in batches, and each takes the
+// packets of one millisecond together. Booting costs the square of its size, and so has several threads.
+constexpr size_t kLargeFleet = 200;
+constexpr size_t kBatch = 100;
+constexpr size_t kBootThreads = 8;
 
 Address address(uint32_t number) {
   const uint32_t raw = htonl(number);
@@ -25,11 +32,13 @@ Simulation::Simulation(size_t hosts, size_t vms_per_host, uint64_t seed, const O
   for (size_t host = 0; host < hosts; ++host)
     machines.push_back({{{address(0xc0000000 + host), static_cast<uint16_t>(host + 1)}, 0}});
   for (size_t host = 0; host < hosts; ++host) {
-    reboot(host);
+    reboot(booted_++);
     for (size_t vm = 0; vm < vms_per_host; ++vm) start_vm(vm * hosts + host, host);
-    run(Time(1 + random_() % 20));
+    if (hosts <= kLargeFleet) run(Time(1 + random_() % 20));
+    if (hosts > kLargeFleet && host % kBatch == 0) run(kTick + Time(random_() % 20));
   }
   run(3s);
+  is_booting_ = false;
 }
 
 AddressKey Simulation::key(size_t vm) {
@@ -41,17 +50,43 @@ void Simulation::run(Time span) {
   while (!events_.empty() && events_.begin()->first <= end) {
     const auto due = events_.extract(events_.begin());
     now = std::max(now, due.key());
-    for (const auto& action : due.mapped()) action();
+    if (machines.size() > kLargeFleet)
+      std::ranges::stable_sort(due.mapped(), {}, [](const auto& event) { return event.first; });
+    if (machines.size() > kLargeFleet && is_booting_) share_out(due.mapped());
+    for (const auto& [host, action] : due.mapped()) action();
   }
   now = end;
 }
 
+void Simulation::at(Time time, std::function<void()> action, size_t host) {
+  (own_events == nullptr ? events_ : *own_events)[time].emplace_back(host, std::move(action));
+}
+
+// Runs and removes those that have a host, by which they are sorted. The result is that of one thread.
+void Simulation::share_out(Events& events) {
+  const auto first_of = [&](size_t host) {
+    return std::ranges::lower_bound(events, host, {}, &Events::value_type::first);
+  };
+  std::array<std::map<Time, Events>, kBootThreads> caused;
+  std::vector<std::jthread> threads;
+  threads.reserve(kBootThreads);
+  for (size_t part = 0; part < kBootThreads; ++part) {
+    const auto edge = [&](size_t which) { return first_of(which * booted_ / kBootThreads); };
+    threads.emplace_back([share = std::span(edge(part), edge(part + 1)), &own = caused.at(part)] {
+      own_events = &own;
+      for (auto& [host, action] : share) std::exchange(action, {})();
+    });
+  }
+  threads.clear();
+  events.erase(events.begin(), first_of(booted_));
+  for (auto& part : caused) {
+    for (auto& [time, later] : part) std::ranges::move(later, std::back_inserter(events_[time]));
+  }
+}
+
 void Simulation::kill_agent(size_t host) {
   Machine& machine = machines[host];
-  if (machine.agent && !machine.disk_stalled) {
-    machine.files = {machine.agent->directory().everything(), machine.agent->departures(),
-                     machine.agent->detector().suspects()};
-  }
+  if (machine.agent && !machine.disk_stalled) machine.files = machine.saved();
   machine.agent.reset();
   machine.unread.clear();
   machine.paused = false;
@@ -69,12 +104,13 @@ void Simulation::restart_agent(size_t host, bool with_files) {
     seeds.push_back(machines[seed].host.endpoint);
   machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
   machine.echo_replies.clear();
-  machine.overhears_until = kNever;
+  machine.overhears_until = machine.overhears_strays_until = kNever;
   machine.tick_at = kForever;
   step(host, [&](Node& node, Time local) {
     for (const AddressRecord& record : machine.files.records) node.learn(record, local);
-    for (const AddressRecord& record : machine.files.departures) node.resume_departure(record);
-    for (const Detector::Suspect& suspect : machine.files.suspects) node.detector().resume(suspect, local);
+    node.directory().date_stored_changes(local);
+    for (const Membership::Suspect& suspect : machine.files.suspects)
+      node.membership().resume(suspect, local);
     // Stale files may name VMs that have long been gone.
     for (const AddressRecord& record : node.directory().hosted()) {
       const auto found = machine.vms.find(record.key);
@@ -173,12 +209,20 @@ size_t Simulation::condemnations() const {
 std::optional<Time> Simulation::arrival(size_t from, size_t to) {
   if (from == to) return now;
   if (!is_open(from, to) || (loss > 0 && std::bernoulli_distribution(loss)(random_))) return std::nullopt;
+  Time leaves = now;
+  if (from / racks.hosts != to / racks.hosts) {
+    std::chrono::nanoseconds& busy_until = racks.busy_until[from / racks.hosts];
+    if (busy_until > now + racks.longest_wait) return std::nullopt;
+    busy_until =
+        std::max<std::chrono::nanoseconds>(busy_until, now) + 1'000'000'000ns / racks.packets_a_second;
+    leaves = std::chrono::floor<Time>(busy_until);
+  }
   Machine& sender = machines[from];
   Machine& receiver = machines[to];
   sender.sent_until = std::max(sender.sent_until, now + sender.queue_out);
   if (receiver.queue_in > 0ms)
     receiver.received_until = std::max(receiver.received_until, now + receiver.queue_in);
-  return std::max(sender.sent_until, receiver.received_until) + Time(1 + (from + to) % 3);
+  return std::max({leaves, sender.sent_until, receiver.received_until}) + Time(1 + (from + to) % 3);
 }
 
 // Between the hosts themselves, and not their VMs.
@@ -186,12 +230,15 @@ void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
   if (machines[from].agent_cut_off || machines[to].agent_cut_off) return;
   const auto time = arrival(from, to);
   if (!time) return;
-  at(*time, [this, from, to, deliver = std::move(deliver)] {
-    if (on_arrival) on_arrival(to, machines[from].host.endpoint.text());
-    if (const Time local = now + machines[to].clock; machines[to].overhears(now))
-      machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
-    deliver();
-  });
+  at(
+      *time,
+      [this, from, to, deliver = std::move(deliver)] {
+        if (on_arrival) on_arrival(to, machines[from].host.endpoint.text());
+        if (const Time local = now + machines[to].clock; machines[to].overhears(now, true))
+          machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
+        deliver();
+      },
+      to);
 }
 
 void Simulation::step(size_t host, const Action& action) {
@@ -215,6 +262,8 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   machine.packets += effects.datagrams.size() + effects.echoes.size();
   machine.full_sweeps += effects.suspect_all ? 1 : 0;
   if (effects.overhear_until) machine.overhears_until = *effects.overhear_until - machine.clock;
+  if (effects.overhear_strays_until)
+    machine.overhears_strays_until = *effects.overhear_strays_until - machine.clock;
   for (Node::Datagram& datagram : effects.datagrams) {
     if (tap) tap(datagram, machine.host.endpoint);
     const size_t to = index_of(datagram.to);
@@ -231,11 +280,9 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
     if (const size_t run = record.anchor.pid - 1; !runs[run].alive())
       at(now, [this, run, host] { leave(run, host, true); });
   }
-  effects.changes.suspect.merge(effects.overdue);
   if (effects.changes.suspect.empty() && !effects.suspect_all) return;
+  suspect(host, effects.changes.suspect);
   for (auto& [key, vm] : machine.vms) {
-    for (const AddressKey& peer : effects.changes.suspect)
-      vm.planner.suspect(peer.address, now + machine.clock);
     if (effects.suspect_all) vm.planner.suspect_all(now + machine.clock);
     schedule_sweep(host, key);
   }
@@ -247,15 +294,18 @@ void Simulation::schedule_tick(size_t host) {
   if (!machine.working()) return;
   const Time due = std::max(now, machine.agent->next_tick() - machine.clock);
   if (std::exchange(machine.tick_at, due) == due) return;
-  at(due, [this, host, due, &machine] {
-    if (machine.tick_at != due || !machine.working()) return;
-    machine.tick_at = kForever;
-    step(host, [&](Node& node, Time local) {
-      for (const auto& [target, asked] : std::exchange(machine.echo_replies, {}))
-        node.echoed(machines[target].host.endpoint, asked, local);
-      node.tick(local);
-    });
-  });
+  at(
+      due,
+      [this, host, due, &machine] {
+        if (machine.tick_at != due || !machine.working()) return;
+        machine.tick_at = kForever;
+        step(host, [&](Node& node, Time local) {
+          for (const auto& [target, asked] : std::exchange(machine.echo_replies, {}))
+            node.echoed(machines[target].host.endpoint, asked, local);
+          node.tick(local);
+        });
+      },
+      host);
 }
 
 void Simulation::echo(size_t from, size_t to) {
@@ -278,7 +328,10 @@ void Simulation::note_condemned(size_t host, std::set<AddressKey> suspect) {
     const Time local = now + machine.clock;
     std::set<AddressKey> open;
     for (const AddressKey& peer : suspect) {
-      const Ruling ruling = machine.agent ? machine.agent->ruling(peer, local) : Ruling();
+      if (!machine.agent) return;
+      const Ruling ruling = machine.condemned.contains(peer)
+                                ? machine.agent->ruling(peer, local)
+                                : machine.agent->consult(peer, kNever, {{}, kNever}, local);
       if (local >= ruling.settled_at &&
           (ruling.reset_before != kNever || ruling.presumption == Presumption::kLost)) {
         machine.condemned.emplace(peer, now);

@@ -8,13 +8,15 @@
 #include <functional>
 #include <optional>
 
+#include "agent/fleet/check/sweep.hpp"
 #include "agent/fleet/node.hpp"
-#include "agent/fleet/sweep.hpp"
 
 namespace nearwire::fleet {
 
 class Simulation {
  public:
+  static constexpr size_t kAnyHost = SIZE_MAX;
+
   // A VM as one agent knows it.
   struct Registration {
     size_t run;  // an index into `runs`
@@ -30,8 +32,7 @@ class Simulation {
   // What an agent leaves on its disk.
   struct Files {
     std::vector<AddressRecord> records;
-    std::vector<AddressRecord> departures;
-    std::vector<Detector::Suspect> suspects;
+    std::vector<Membership::Suspect> suspects;
   };
 
   struct Machine {
@@ -54,15 +55,24 @@ class Simulation {
     std::vector<std::pair<size_t, Time>> echo_replies{};
     std::map<AddressKey, Time> condemned{};  // when a ruling first had the sockets to an address reset
     size_t full_sweeps = 0;
+    size_t keepalives = 0;
     size_t packets = 0;  // sent and received
     std::chrono::nanoseconds work{};
     Time tick_at = kForever;
     Time overhears_until = kNever;
+    Time overhears_strays_until = kNever;
     Time sent_until{};  // a queue keeps its order, also as it drains
     Time received_until{};
 
+    [[nodiscard]] Files saved() {
+      Files copy{{}, agent->membership().suspects()};
+      agent->directory().visit([&](const Directory::Dossier& known) { known.add_records(copy.records); });
+      return copy;
+    }
     [[nodiscard]] bool working() const { return agent && !paused; }
-    [[nodiscard]] bool overhears(Time time) const { return working() && time < overhears_until; }
+    [[nodiscard]] bool overhears(Time time, bool is_stray) const {
+      return working() && (time < overhears_until || (is_stray && time < overhears_strays_until));
+    }
   };
 
   // One incarnation of a VM.
@@ -104,11 +114,19 @@ class Simulation {
     [[nodiscard]] bool is_bulk() const { return traffic == Traffic::kBulk || traffic == Traffic::kDatagrams; }
   };
 
+  // Hosts that follow each other share one link to the rest. It drops what would wait too long to leave.
+  struct Racks {
+    size_t hosts = SIZE_MAX;
+    int64_t packets_a_second = 0;
+    Time longest_wait{};
+    std::map<size_t, std::chrono::nanoseconds> busy_until{};
+  };
+
   struct Options {
     bool clocks_differ = false;
     bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
     bool measure_work = false;
-    Time patience = Detector::kPatience;
+    Time patience = kPatience;
   };
 
   // Returns once every host has had the time to learn of every VM. VM n * hosts + h starts on host h.
@@ -118,7 +136,8 @@ class Simulation {
   static AddressKey key(size_t vm);
 
   void run(Time span);
-  void at(Time time, std::function<void()> action) { events_[time].push_back(std::move(action)); }
+  // With a `host`, the action touches no other while the fleet boots.
+  void at(Time time, std::function<void()> action, size_t host = kAnyHost);
 
   // Agents and hosts. A restarted agent has no files unless `with_files`, which is the harder case.
   void kill_agent(size_t host);
@@ -158,6 +177,7 @@ class Simulation {
   Time now = 1000s;
   double loss = 0;  // of each packet between two hosts
   std::function<bool(size_t from, size_t to)> cut;
+  Racks racks;
   bool icmp_filtered = false;
   std::function<void(const Node::Datagram&, const Endpoint& source)> tap;
   std::function<void(size_t socket, size_t judge)> on_reset;      // by an agent
@@ -171,10 +191,13 @@ class Simulation {
  private:
   using Action = std::function<void(Node&, Time local)>;
 
+  using Events = std::vector<std::pair<size_t, std::function<void()>>>;
+
   static constexpr Time kTapDelay = 25ms;  // an overheard packet is dated from the reading before it
 
   static size_t index_of(const Endpoint& endpoint) { return endpoint.port - 1U; }
 
+  void share_out(Events& events);
   // Nothing if the packet is lost.
   std::optional<Time> arrival(size_t from, size_t to);
   void carry(size_t from, size_t to, std::function<void()> deliver);
@@ -187,6 +210,7 @@ class Simulation {
 
   void register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local);
   void note_end(size_t host, size_t run);
+  void suspect(size_t host, const std::set<AddressKey>& peers, Time made_from = kNever);
   void schedule_sweep(size_t host, const AddressKey& vm);
   void sweep(size_t host, const AddressKey& vm);
   [[nodiscard]] LocalVm local_vm(const Registration& vm) const;
@@ -194,7 +218,7 @@ class Simulation {
   void take_query(size_t host, SocketQuery query);
   void silence(size_t host, size_t run);
   void send_to_address(size_t from_run, const Address& to, std::function<void(size_t run)> deliver);
-  void overhear(size_t from_run, size_t to_run);
+  void overhear(size_t from_run, size_t to_run, bool is_stray = false);
   void send_segment(size_t socket, bool is_keepalive);
   void plead(size_t socket);
   void send_reset(size_t from_run, size_t to_socket);
@@ -205,7 +229,10 @@ class Simulation {
   Options options_;
   std::mt19937_64 random_;
   Secret secret_{"the key of a simulated fleet, long enough"};
-  std::map<Time, std::vector<std::function<void()>>> events_;
+  std::map<Time, Events> events_;
+  static inline thread_local std::map<Time, Events>* own_events = nullptr;  // of a thread of `share_out`
+  size_t booted_ = 0;
+  bool is_booting_ = true;
   std::map<Address, size_t> owners_;  // the latest run at each address
 };
 

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "../sockets/connection.hpp"
-#include "agent/fleet/territory.hpp"
+#include "agent/fleet/check/territory.hpp"
 #include "agent/fleet/transport.hpp"
 #include "agent/repair/hand_back.hpp"
 #include "base/files.hpp"
@@ -52,7 +52,7 @@ class Sweeps : public testing::Test {
     }
     connections.clear();
     for (size_t made = 0; made < count; ++made) connections.emplace_back(family);
-    territory_.emplace(base::current_netns().get());
+    territory_.emplace(std::make_shared<Translator>(base::current_netns().get()));
     planner = {};
     planner.suspect_all(steady_now());
     reset = challenged = 0;

@@ -1,6 +1,5 @@
 """Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
 
-import contextlib
 import fcntl
 import json
 import os
@@ -35,18 +34,6 @@ def freeze_once_logged(lab, host, event):
     log = Path(f"/run/nearwire/labs/{lab.name}/logs/{host}.log")
     wait_until(lambda: event in log.read_text(), event)
     act(lab, "pause", host)
-
-
-def forget_supervisors_copy(lab):
-    """As if host0's supervisor had been restarted too. The fleet's memfd is its only sparse one."""
-    worker = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["worker_pid"]
-    [copy] = [each for each in Path(f"/proc/{worker}/fd").iterdir() if is_sparse(each)]
-    os.truncate(copy, 0)
-
-
-def is_sparse(descriptor):
-    with contextlib.suppress(FileNotFoundError):
-        return "agent-records" in os.readlink(descriptor) and descriptor.stat().st_size > 1 << 28
 
 
 def every_way(lab, vm, server, on_rings=False):
@@ -235,10 +222,10 @@ def test_a_late_verdict_spares_the_next_owner_of_the_address(lab):
     new.assert_intact()
 
 
-@pytest.mark.parametrize("next_host", ["host0", "host1"])
-def test_files_that_a_full_disk_left_stale_spare_the_next_owner(lab, next_host):
+def restart_on_stale_files(lab, next_host):
+    """Returns the partners, unless the lab's commands drew the cut out until it may rightly reset them."""
     time.sleep(0.5)  # The files are written in the background.
-    stale = {path: path.read_bytes() for path in lab.state_folder("host0").glob("fleet.re*")}
+    stale = {path: path.read_bytes() for path in lab.state_folder("host0").glob("live/fleet.[lr]*")}
     assert stale
     act(lab, "stop", "vm0")
     act(lab, "start", "vm0")
@@ -248,21 +235,25 @@ def test_files_that_a_full_disk_left_stale_spare_the_next_owner(lab, next_host):
     partners = [Partner(lab, vm, "vm0", "again") for vm in ("vm1", "vm2")]
     for path, content in stale.items():
         path.write_bytes(content)
-    act(lab, "partition", "host0")  # so that no other host corrects the files at once
-    forget_supervisors_copy(lab)
+    began = act(lab, "partition", "host0")  # so that no other host corrects the files at once
     act(lab, "kill-agent", "host0")
     time.sleep(0.5)
     act(lab, "heal", "host0")
+    return time.time() - began < 1.1 and partners
+
+
+@pytest.mark.parametrize("next_host", ["host0", "host1"])
+def test_files_that_a_full_disk_left_stale_spare_the_next_owner(make_lab, next_host):
+    partners = wait_until(lambda: restart_on_stale_files(make_lab(2, 2), next_host), "a short cut", 120)
     time.sleep(PROMISE + 1)
     for partner in partners:
         partner.assert_intact()
 
 
-def test_a_worker_on_a_disk_that_takes_nothing_knows_what_the_last_one_knew(lab):
-    for name in "fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts":
-        blocker = lab.state_folder("host1") / f"{name}.new"
+def test_a_worker_whose_store_takes_no_new_file_knows_what_the_last_one_knew(lab):
+    for name in "fleet.log", "fleet.doubts":
+        blocker = lab.state_folder("host1") / f"live/{name}.new"
         wait_until(lambda: subprocess.run(["mkdir", blocker]).returncode == 0, name)
-        (lab.state_folder("host1") / name).unlink(missing_ok=True)
     serve(lab, "vm0")
     partner = Partner(lab, "vm2", "vm0")
     crashed = act(lab, "crash", "host0")

@@ -1,6 +1,7 @@
 """A fleet that is upgraded one host at a time drops no connection and misses no crash."""
 
 import json
+import os
 import time
 
 import pytest
@@ -26,8 +27,8 @@ def status(lab, host):
 
 
 def runs_this_build(lab, host):
-    """The version says nothing while this build still has the last release's."""
-    return "bpf_refusal" in status(lab, host)
+    """The installation has deleted the release's program."""
+    return not os.readlink(f"/proc/{status(lab, host)['worker_pid']}/exe").endswith("(deleted)")
 
 
 def upgrade(lab, host):

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, wait_until
 from partners import PORT, PROMISE, Partner, act, fleets, serve
 
 UPLOAD = """
@@ -36,10 +36,19 @@ sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20)
 for _ in range(360):
     sender.sendto(bytes(1000), (sys.argv[1], 7100))
 """
+PINGERS = """
+import socket
+icmp = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_ICMP)
+for _ in range(64):
+    packet, (sender, _) = icmp.recvfrom(100)
+    if packet[20] == 8:
+        print(sender)
+"""
 
 
 def in_namespace(lab, name, *command):
-    subprocess.run(["nsenter", f"--net=/run/nearwire/labs/{lab.name}/netns/{name}", *command], check=True)
+    enter = ["nsenter", f"--net=/run/nearwire/labs/{lab.name}/netns/{name}"]
+    return subprocess.check_output([*enter, *command], text=True)
 
 
 def in_fabric(lab, *command):
@@ -77,6 +86,26 @@ def test_neither_does_a_burst_that_no_tcp_socket_takes(make_lab, link, inside, o
     in_fabric(lab, "tc", "qdisc", "del", "dev", link, "root")
     for partner in partners:
         partner.assert_intact()
+
+
+def test_nor_one_that_only_a_bystander_hears(make_lab):
+    """Of twelve hosts, three do not observe host0, and so do not ping it."""
+    lab = make_lab(12, 1)
+    wait_until(lambda: all(fleet["reachable_hosts"] == 12 for fleet in fleets(lab)), "the fleet to form")
+
+    def find_bystanders():
+        pingers = in_namespace(lab, "host0", PYTHON, "-c", PINGERS).split()
+        others = [f"vm{host}" for host in range(1, 12) if f"10.2.0.{host + 1}" not in pingers]
+        return len(others) == 3 and others
+
+    receiver, judge, _ = wait_until(find_bystanders, "eight observers")
+    serve(lab, "vm0")
+    partner = Partner(lab, judge, "vm0", "again")
+    in_fabric(lab, *"tc qdisc add dev up-host0 root tbf rate 1mbit burst 4k limit 1000000".split())
+    in_namespace(lab, "vm0", PYTHON, "-c", BURST, lab.addr(receiver))
+    time.sleep(2 * PROMISE)
+    in_fabric(lab, "tc", "qdisc", "del", "dev", "up-host0", "root")
+    partner.assert_intact()
 
 
 def test_two_hosts_that_lose_each_other_keep_their_connections_and_hear_of_crashes(make_lab):
@@ -133,10 +162,10 @@ def test_an_operator_can_have_longer_partitions_kept(make_lab, setting):
     act(lab, "heal", "host0")
     survivor.assert_intact()
     partner.assert_failed(act(lab, "crash", "vm1"))
-    crashed = act(lab, "crash", "host0")
+    began, crashed = time.time(), act(lab, "crash", "host0")
     if setting == "never":
         time.sleep(1.5 * PROMISE)
         last.process.assert_running()
         last.assert_failed(act(lab, "start", "host0"))
     else:
-        assert 3.7 < last.report()["at"] - crashed < 4 + PROMISE
+        assert began + 3.7 < last.report()["at"] < crashed + 4 + PROMISE

@@ -70,8 +70,7 @@ TEST_F(Twins, TheFirstReportOfARebootStandsForAllItsVms) {
   EXPECT_TRUE(other.take_effects(now + 1s).changes.suspect.contains(second));
   const Ruling ruling = other.ruling(second, now + 1200ms);
   EXPECT_EQ(ruling.presumption, Presumption::kLost);
-  EXPECT_GT(other.ruling(second, now + Detector::kPatience).doubted_from, now)
-      << "its last words still count";
+  EXPECT_GT(other.ruling(second, now + kPatience).doubted_from, now) << "its last words still count";
   other.learn({second, 9, 8, VmFate::kRunning, now, {address, 1}, {}}, now + 2s);
   EXPECT_EQ(other.ruling(second, now + 3s).presumption, Presumption::kNone) << "its own host has defended it";
 }

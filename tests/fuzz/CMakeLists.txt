@@ -19,8 +19,11 @@ endfunction()
 
 add_fuzzer(ring "")
 target_compile_definitions(fuzz_ring PRIVATE NEARWIRE_SIMULATION)
-add_fuzzer(guest_messages nearwire_agent agent/pairing/requests.cpp)
-add_fuzzer(control_messages nearwire_agent agent/daemon/host.cpp agent/vms/registry.cpp)
-add_fuzzer(fleet_messages nearwire_fleet agent/fleet/detector.cpp agent/fleet/directory.cpp agent/fleet/message.cpp agent/fleet/node.cpp)
+add_fuzzer(guest_messages nearwire_agent agent/local/requests.cpp)
+add_fuzzer(control_messages nearwire_agent agent/daemon/host.cpp agent/broker/registry.cpp)
+add_fuzzer(fleet_messages nearwire_fleet agent/fleet/membership.cpp agent/fleet/directory.cpp agent/fleet/message.cpp agent/fleet/node.cpp
+           agent/fleet/hosts.cpp agent/fleet/witnesses.cpp)
 
 add_pytest(fuzz test_fuzz.py)
+add_test(NAME fixture.fuzzers COMMAND ${CMAKE_COMMAND} --build ${CMAKE_BINARY_DIR} --target fuzzers --parallel 2)
+give_own_cores(2 fixture.fuzzers)

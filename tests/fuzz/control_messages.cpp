@@ -28,8 +28,7 @@ struct Fixture {
     std::filesystem::create_directories(briefing.invocation.state_folder);
     host.emplace(loop, briefing, agent::Configuration(),
                  base::open_file("state/totals", O_RDWR | O_CREAT).release(),
-                 base::open_file("state/fleet", O_RDWR | O_CREAT).release(),
-                 agent::Host::Handlers{[](const std::string&) {}, nullptr, [](agent::Clock::duration) {}});
+                 agent::Host::Handlers{[] {}, nullptr, [](agent::Clock::duration) {}});
   }
 
   base::Descriptor vm_netns;

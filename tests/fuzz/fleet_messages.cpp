@@ -15,7 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   uint64_t challenge = 0;
   uint64_t counter = 0;
   const auto settle = [&] {
-    node.tick(now += Detector::kTick);
+    node.tick(now += kTick);
     for (const Node::Datagram& datagram : node.take_effects(now).datagrams) {
       const auto bytes = secret.open(datagram.bytes);
       const auto message = bytes ? decode(*bytes, now) : std::nullopt;

@@ -1,5 +1,5 @@
 // What the agent accepts from a guest must be safe to use as an index, and must have its descriptors.
-#include "agent/pairing/requests.hpp"
+#include "agent/local/requests.hpp"
 #include "protocol/channel/layout.hpp"
 #include "require.hpp"
 
@@ -8,6 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (size_t descriptors = 0; descriptors <= 3; ++descriptors) {
     const agent::Request request = agent::parse_request(std::as_bytes(std::span(data, size)), descriptors);
     if (std::holds_alternative<agent::Malformed>(request)) continue;
+    if (std::holds_alternative<agent::Unknown>(request)) continue;  // it has no fields, and is ignored
     const bool carries_two = std::holds_alternative<wire::Hello>(request) ||
                              std::holds_alternative<wire::HandBack>(request) ||
                              std::holds_alternative<wire::Taken>(request);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <memory>
 #include <random>
 
 namespace nearwire::guest {
@@ -103,6 +104,22 @@ TEST(Payoff, ConnectionsThatWereOpenAtOnceMoveItOneStep) {
   for (int count = 0; count < 600; ++count) levels.note_loss(kService, 0);
   EXPECT_EQ(levels.of(kService), 1);
   EXPECT_EQ(levels.of(kService + 1), 0);
+}
+
+// Children that each live for `life` begin `gap` apart, and never judge their offers.
+uint8_t level_after_children(int64_t gap, int64_t life) {
+  const auto levels = std::make_unique<Levels>();
+  for (uint32_t child = 1; child <= 20'000; ++child)
+    levels->put_on_trial(kService, child, child * gap,
+                         [&](uint32_t other) { return (child - other) * gap < life; });
+  return levels->of(kService);
+}
+
+TEST(Payoff, OnlyChildrenThatEndRaiseTheLevel) {
+  constexpr int64_t kMillisecond = 1'000'000;
+  EXPECT_EQ(level_after_children(kMillisecond, INT64_MAX), 0);
+  EXPECT_EQ(level_after_children(kMillisecond, 5 * kMillisecond), Levels::kHighest);
+  EXPECT_EQ(level_after_children(kMillisecond, 1000 * kMillisecond), Levels::kHighest);
 }
 
 }  // namespace

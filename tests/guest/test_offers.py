@@ -19,14 +19,18 @@ while True:
                     connection.recv(100, socket.MSG_PEEK)
 """
 
+# A connection must reach rings within so many requests, however long a busy machine holds the agent up.
 CLIENT = """
 import socket, sys, time
+def data_segments():
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
 for requests in map(int, sys.argv[3:]):
     with socket.create_connection(sys.argv[1:3]) as connection:
-        for _ in range(requests):
+        for request in range(requests):
+            before = 110 <= request < 140 and data_segments()
             connection.send(b"x" * 100)
             assert connection.recv(100) == b"x" * 100
-            time.sleep(0.0002)
+            time.sleep(0.2 if before and data_segments() != before else 0.0002)
 """
 
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "agent/channels/mapped_file.hpp"
+#include "agent/common/mapped_file.hpp"
 #include "base/descriptor.hpp"
 #include "protocol/channel/layout.hpp"
 #include "protocol/wire/mailbox.hpp"

@@ -163,7 +163,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
   MockGuest guest;
   std::vector<base::Descriptor> connections;
   for (int refusals = 0;; std::this_thread::sleep_for(2ms)) {
-    if (connections.size() < 300) {
+    if (connections.size() < wire::kMostChannels) {
       wire::Offer message = offer_of(connections.emplace_back(dial(server)).get());
       message.lane = connections.size();
       guest.send(message);

@@ -1,2 +1,5 @@
 include(../support/pytest.cmake)
-add_pytest(kernel.debian test_debian_kernel.py PROCESSORS 4 TIMEOUT 3000)
+foreach(selection smoke cases)
+  add_pytest(kernel.debian.${selection} test_debian_kernel.py SELECT ${selection} TIMEOUT 3000)
+  give_own_cores(4 kernel.debian.${selection})
+endforeach()

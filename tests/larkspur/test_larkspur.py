@@ -87,6 +87,34 @@ def test_an_open_loop_charges_a_stall_to_the_requests_due_in_it(shop):
     assert sum(count for nanoseconds, count in report["latency_ns"] if nanoseconds > 500e6) > 50
 
 
+def test_workers_share_a_vms_connections_and_replace_them_with_no_error(shop):
+    options = ["--workers", 3, "--lifetime", 0.05, "--shift", 0.1, "--concurrency", 8]
+    services = [shop.start(vm, *options) for vm in (FRONT, MIDDLE, STORE)]
+    gateway = shop.start(GATEWAY, *options, "--seconds", 1)
+    gateway.finish()
+    for service in services:
+        service.send_signal(signal.SIGTERM)
+        wait_until(lambda: len(reports(service)) == 3, "a report from each worker")
+    counts = total([gateway])
+    assert counts["requests"] > 0 == counts["errors"] == counts["failed_requests"]
+    assert total(services)["wrong"] == 0
+    assert counts["retired"] > 0
+
+
+def test_a_request_that_times_out_is_made_three_times_and_then_given_up(shop):
+    options = ["--reconnect", "--timeout-ms", 50, "--control"]
+    processes = [shop.start(vm, *options, stdin=subprocess.PIPE) for vm in range(4)]
+    for process in processes:
+        process.wait_for_output("ready")
+    gateway = processes[GATEWAY]
+    processes[STORE].send_signal(signal.SIGSTOP)
+    print("concurrency 1", file=gateway.stdin, flush=True)
+    wait_until(lambda: ask_for_report(gateway)["failed_requests"], "a request that is given up")
+    assert [total([gateway])[name] for name in ("requests", "retries", "failed_requests")] == [0, 2, 1]
+    processes[STORE].send_signal(signal.SIGCONT)
+    wait_until(lambda: ask_for_report(gateway)["requests"], "an answer")
+
+
 def tamper(listener, store, change):
     """Relays one connection, with `change` applied to the store's replies once they are under way."""
 

@@ -6,6 +6,9 @@
  * the agent may seal and wake, after which the memory may be parted. Any process may be delayed without limit,
  * which covers a freeze. No wait has a timeout, so a lost wake-up is an invalid end state.
  *
+ * With -DDOORBELL -DBY_BELL, the event loop may at any wait stop scanning the channel, or begin again
+ * (src/guest/wait/scanning.hpp). Meanwhile it reads the doorbell only after the bell.
+ *
  * With -DDIRECT, each end has just taken its slot, and a second thread of it may be making one call on the direct
  * path (src/guest/socket/state.cpp). That thread's note may wait in its core's store buffer.
  *
@@ -207,7 +210,7 @@ active proctype writer() {
 
 active proctype reader() {
   byte written, run_number, consumed, taken, value;
-  bool armed, sealed;
+  bool armed, sealed, by_bell;
   take_slot(READS);
 arm:
   learn(READS, taken, kernel_taken);
@@ -264,6 +267,36 @@ look:
   };
 
 wait:
+#ifdef BY_BELL
+  if
+  :: by_bell = false
+  :: !by_bell ->
+     by_bell = true;
+#ifndef BUG_NO_REQUEST_AT_CHANGE
+     goto renew_request;
+#else
+     goto wait;
+#endif
+  :: by_bell ->
+     if
+     :: nempty(tcp) || fin -> goto look
+     :: atomic { bell -> bell = false }
+     fi;
+renew_request:
+#ifndef BUG_MARKS_BEFORE_REQUEST
+     R.wanted = true;
+#endif
+     if
+     :: atomic { R.ready || R.sealed -> R.ready = false };  /* a notice tells it of the agent's seal */
+        goto look
+     :: else
+     fi;
+#ifdef BUG_MARKS_BEFORE_REQUEST
+     R.wanted = true;
+#endif
+     goto wait
+  fi;
+#endif
 #ifdef DOORBELL
   R.wanted = true;
 #ifndef BUG_NO_SECOND_LOOK

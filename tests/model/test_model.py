@@ -8,7 +8,11 @@ from pathlib import Path
 import pytest
 
 LONG = bool(os.environ.get("NEARWIRE_LONG"))
-SIZES = {"switch": f"BYTES={5 if LONG else 3}", "pairing": f"DISTURBANCES={5 if LONG else 3}"}
+SIZES = {
+    "switch": f"BYTES={5 if LONG else 3}",
+    "pairing": f"DISTURBANCES={5 if LONG else 3}",
+    "rerouting": f"BYTES={4 if LONG else 3}",
+}
 
 
 def search(folder, model, *defines, deadlocks=True):
@@ -24,11 +28,24 @@ def search(folder, model, *defines, deadlocks=True):
 
 
 @pytest.mark.parametrize(
-    "model", [["switch"], ["switch", "DOORBELL"], ["switch", "DIRECT"], ["pairing"]], ids="-".join
+    "model",
+    [
+        ["switch"],
+        ["switch", "DOORBELL"],
+        ["switch", "DOORBELL", "BY_BELL"],
+        ["switch", "DIRECT"],
+        ["pairing"],
+    ],
+    ids="-".join,
 )
 def test_no_state_breaks_a_promise(tmp_path, model):
     output = search(tmp_path, *model)
     print(re.search(r"\d+ states, stored", output)[0])
+    assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
+
+
+def test_no_socket_map_lets_the_ring_overtake(tmp_path):
+    output = search(tmp_path, "rerouting", deadlocks=False)
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
 
 
@@ -45,6 +62,13 @@ def test_no_state_breaks_a_promise(tmp_path, model):
         (["switch"], "SEAL_TRUSTS_THE_FLAG", "invalid end state"),
         (["switch"], "SILENT_SPILL", "invalid end state"),
         (["switch"], "NO_SECOND_LOOK", "invalid end state"),
+        (["switch", "DOORBELL", "BY_BELL"], "NO_REQUEST_AT_CHANGE", "invalid end state"),
+        (["switch", "DOORBELL", "BY_BELL"], "MARKS_BEFORE_REQUEST", "invalid end state"),
+        (["rerouting"], "NO_LOOK_AT_SENT", "assertion violated"),
+        (["rerouting"], "NO_LOOK_FOR_WRITERS_MAP", "assertion violated"),
+        (["rerouting"], "NO_LOOK_AT_RECEIVED", "assertion violated"),
+        (["rerouting"], "NO_LOOK_AT_QUEUE", "assertion violated"),
+        (["rerouting"], "CANCELLING_MAP_LEAVES", "assertion violated"),
         (["pairing"], "NO_COOKIE_CHECK", "assertion violated"),
         (["pairing"], "ENABLE_BEFORE_MAPPED", "assertion violated"),
         (["pairing"], "PAIR_WHILE_DEPARTING", "assertion violated"),

@@ -117,7 +117,7 @@ def test_an_unused_connection_is_not_blamed_on_its_program(lab):
 
 
 def test_the_manual_has_a_cure_for_every_reason():
-    causes = re.findall(r'"(\w+)",\s+"([^"]+)"}', (SOURCE / "src/agent/daemon/causes.hpp").read_text())
-    manual = (SOURCE / "docs/operations.md").read_text()
+    causes = re.findall(r'"(\w+)",\s+"([^"]+)"}', (SOURCE / "src/agent/reports/causes.hpp").read_text())
+    manual = (SOURCE / "docs/reasons.md").read_text()
     assert len(causes) > 20
     assert [code for code, words in causes if f"| `{code}` | {words} |" not in manual] == []

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, wait_for_path
-from harness import NEARWIRE, PYTHON, TEST_BIN, wait_until
+from harness import BUILD, NEARWIRE, PYTHON, wait_until
 from test_agent_networks import SERVICE, two_vms
 
 
@@ -24,7 +24,7 @@ def cgroup():
 def attach_hooks(agent, cgroup):
     """Returns the words that start a program under them, in the VM a."""
     agent.run("sh", "-ec", f"""mkdir /run/bpf; mount -t bpf bpf /run/bpf
-        bpftool prog loadall {TEST_BIN}/socket_hooks.bpf.o /run/bpf/all
+        bpftool prog loadall {BUILD}/bpf/socket_hooks.bpf.o /run/bpf/all
         for hook in connect4 getpeername4; do
           bpftool cgroup attach {cgroup} $hook pinned /run/bpf/all/$hook
         done""")

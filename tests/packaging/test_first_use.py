@@ -36,7 +36,7 @@ def check_third_container(machine, client_command):
     plain = client_command.replace("--runtime /usr/bin/nearwire-crun ", "")
     machine.shell(plain.replace("--name client", "--name third"))
     reason = "peer is on another host, or is not registered"
-    assert f"`{reason}`" in (SOURCE / "docs/operations.md").read_text()
+    assert f"| {reason} |" in (SOURCE / "docs/reasons.md").read_text()
     wait_until(lambda: machine.shell("nearwire ss db").stdout.count(reason) == 50, "its 50 connections")
     assert "third" not in machine.shell("nearwire vm list").stdout
     assert "needs the runtime" in machine.shell("nearwire ss third", check=False).stderr
@@ -57,6 +57,7 @@ def test_the_readmes_first_commands(package, folder):
         (root / "etc/containers/containers.conf").write_text(SETTINGS)
         machine.shell("podman load --input /redis.tar")
         machine.shell(server)
+        wait_until(lambda: "Ready to accept" in machine.shell("podman logs db").stdout, "Redis to listen")
         machine.shell(client)
         wait_until(lambda: machine.shell("nearwire ss db client").stdout.count(" shm ") == 100, "100 ends")
         machine.wait_for_ring_traffic()

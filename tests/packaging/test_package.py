@@ -2,6 +2,7 @@
 
 import os
 import pty
+import re
 import secrets
 import shutil
 import socket
@@ -32,7 +33,7 @@ def unpacked(package, lab_package):
 def test_the_product_alone_has_no_tooling_and_names_the_package_that_does(package, folder):
     run("dpkg-deb", "--extract", package, folder)
     assert not list(folder.rglob("*larkspur*"))
-    assert "libbpf" not in run("dpkg-deb", "--field", package, "Depends").stdout
+    assert not re.search("clang|bpftool|-dev", run("dpkg-deb", "--field", package, "Depends").stdout)
     for command in "lab", "bench", "demo":
         refused = subprocess.run([folder / "usr/bin/nearwire", command], capture_output=True, text=True)
         assert refused.returncode == 1 and "package nearwire-lab" in refused.stderr

@@ -65,7 +65,12 @@ def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_c
         machine.wait_for_ring_traffic()
     assert "Watchdog timeout" in machine.shell("journalctl --unit nearwire").stdout
 
+    def adoptions():
+        return machine.shell("journalctl --unit nearwire").stdout.count("channels_adopted")
+
+    before = adoptions()
     machine.shell("systemctl restart nearwire")
+    wait_until(lambda: adoptions() > before, "the rings to outlive a restart")
     supervisor = machine.unit("MainPID")
     machine.shell("echo 'budget = 7' >/etc/nearwire/agent.toml")
     assert machine.shell("systemctl reload nearwire", check=False).returncode != 0

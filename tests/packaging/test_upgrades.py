@@ -1,4 +1,4 @@
-"""The manual's upgrades from each earlier release, by package and from source, under a live systemd."""
+"""The manual's upgrades from the last release, by package and from source, under a live systemd."""
 
 import json
 import os
@@ -10,7 +10,7 @@ from debian_system import build_package, make_debian
 from harness import BUILD, sole_use_of, wait_until
 from machine import NETWORK, Machine
 from real_host import ASK, ECHO, run
-from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of
+from releases import RELEASE_0_4_0, build_of
 from unread import HOLD_UNREAD, SEND_UNREAD
 
 APT = "apt-get install --yes --allow-downgrades --no-install-recommends"
@@ -62,9 +62,8 @@ def start_unread(machine):
 
 
 @pytest.mark.parametrize("way", ["package", "source"])
-@pytest.mark.parametrize("commit", [RELEASE_0_2_0, RELEASE_0_3_0])
-def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
-    root, earlier = folder / "root", build_of(commit)
+def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
+    root, earlier = folder / "root", build_of(RELEASE_0_4_0)
     packages = {earlier: build_package(folder / "earlier", earlier), BUILD: package}
     libraries = libraries_of(*packages.values())
     make_debian(root, package, *libraries)
@@ -72,7 +71,7 @@ def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
     def install(build, *then):
         if way == "package":
             shutil.copy(packages[build], root / "nearwire.deb")
-            machine.shell(f"{APT} /nearwire.deb")
+            machine.shell(f"{APT} --reinstall /nearwire.deb")
         else:
             with sole_use_of("install_manifest"):
                 command = ["cmake", "--install", build, "--prefix", "/usr/local", "--strip"]
@@ -80,10 +79,10 @@ def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
             machine.shell(f"systemctl daemon-reload; systemctl {' '.join(then)} nearwire")
         assert status_of(machine)["version"] == version_of(packages[build])
 
-    def check_stored(has_totals=True):
+    def check_stored():
         now = status_of(machine)
         assert stored_in(now) == stored_in(before)
-        assert not has_totals or now["totals"]["shm_bytes"] >= before["totals"]["shm_bytes"] > 0
+        assert now["totals"]["shm_bytes"] >= before["totals"]["shm_bytes"] > 0
 
     with Machine(root, "--system-call-filter=bpf") as machine:
         machine.shell(f"{APT} {' '.join(libraries)}")
@@ -93,6 +92,11 @@ def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
         machine.wait_for_ring_traffic()
         reader, writer = start_unread(machine)
         before = status_of(machine)
+
+        if way == "package":
+            run("dpkg-deb", "--control", package, root / "control")
+            refused = machine.shell("! /control/preinst upgrade 0.3.0 2>&1")
+            assert "Install 0.4.0 first" in refused.stdout
 
         install(BUILD, "reload")
         check_stored()
@@ -109,12 +113,9 @@ def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
         machine.wait_for_ring_traffic()
 
         supervisor = machine.unit("MainPID")
-        stops = commit == RELEASE_0_2_0
-        if stops and way == "source":
-            machine.shell("systemctl stop nearwire")
-        install(earlier, "start" if stops else "reload")
-        assert (machine.unit("MainPID") != supervisor) == stops
-        check_stored(has_totals=commit != RELEASE_0_2_0)  # which cannot read their second format
+        install(earlier, "reload")
+        assert machine.unit("MainPID") == supervisor
+        check_stored()
         machine.shell("nearwire vm depart web")
         for client in clients:
             client.assert_running()

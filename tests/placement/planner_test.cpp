@@ -61,6 +61,28 @@ TEST(Planner, ALightLoadSharesOneCore) {
   for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), 1);
 }
 
+TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
+  Machine machine(8);
+  for (const auto& [load, cores, each] : {std::tuple{3.0, 5, 5}, {7.5, 7, 1}, {1.5, 3, 3}}) {
+    machine.set_load(load, 440);
+    machine.plan(20);
+    EXPECT_EQ(machine.homes().size(), cores);
+    for (const Dweller& dweller : machine.dwellers) ASSERT_EQ(dweller.home.size(), each);
+  }
+}
+
+TEST(Planner, ACrowdThatIsMostlyOnTcpLeavesNoCoreUnusedWhileItIsShortOfThem) {
+  for (const auto& [share, load, cores] :
+       {std::tuple{0.4, 3.0, 5}, {0.4, 4.8, 7}, {0.4, 6.9, 8}, {0.85, 4.8, 6}, {0.85, 6.0, 6}}) {
+    Machine machine(8);
+    machine.other_work[7] = 0.9;
+    machine.set_load(load, 440);
+    for (Dweller& dweller : machine.dwellers) dweller.ring_share = share;
+    machine.plan(20);
+    EXPECT_EQ(machine.homes().size(), cores) << share << " on rings at a load of " << load;
+  }
+}
+
 TEST(Planner, AThirdCoreIsTakenWhileItCostsNothingAndCanBeSpared) {
   for (const auto& [cores, homes] : {std::pair{8, 3}, {3, 2}}) {
     Machine machine(cores);
@@ -113,6 +135,26 @@ TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
   EXPECT_EQ(machine.homes().size(), 4);
   machine.plan(2);
   EXPECT_EQ(machine.homes().size(), 1);
+}
+
+TEST(Planner, ALoadThatPausesFindsItsCoresAgain) {
+  Machine machine(8);
+  for (const double load : {2.7, 2.7, 1.35, 0.68, 0.34, 0.17, 0.08}) {
+    machine.set_load(load);
+    machine.plan();
+    EXPECT_EQ(machine.homes().size(), 4);
+  }
+}
+
+TEST(Planner, AThreadedMeshThatPausesKeepsItsPlaces) {
+  Machine machine(8);
+  machine.set_load(2.5);
+  for (Dweller& dweller : machine.dwellers) dweller.is_threaded = true;
+  machine.plan(3);
+  const std::vector<Dweller> before = machine.dwellers;
+  machine.set_load(0.01, 40, 1e-3);
+  machine.plan(10);
+  EXPECT_TRUE(std::ranges::equal(machine.dwellers, before, {}, &Dweller::home, &Dweller::home));
 }
 
 TEST(Planner, ASteadyLoadMovesNobody) {
@@ -178,6 +220,28 @@ TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
   }
 }
 
+TEST(Planner, AMeshThatFillsASmallMachineGetsEveryCoreUntilItsLoadFalls) {
+  Machine machine(4);
+  for (const auto& [load, cores] : {std::pair{2.2, 3}, {3.5, 4}, {2.2, 3}}) {
+    for (int plan = 0; plan < 30; ++plan) {
+      machine.set_load(load);
+      machine.plan();
+    }
+    EXPECT_EQ(machine.homes().size(), cores);
+    EXPECT_EQ(machine.planner.is_overfull(), cores == 4);
+  }
+}
+
+TEST(Planner, TheMoreOfAMeshsBytesUseTcpTheRoomierItsHomes) {
+  for (const auto& [share, cores] : {std::pair{0.85, 2}, {0.5, 3}, {0.05, 3}}) {
+    Machine machine(4);
+    machine.set_load(1.1, 40, 50e-6);
+    for (Dweller& dweller : machine.dwellers) dweller.ring_share = share;
+    machine.plan(10);
+    EXPECT_EQ(machine.homes().size(), cores);
+  }
+}
+
 TEST(Planner, FewOrLargeOrSlowProcessesThatFillTheMachineHaveNoHomes) {
   Machine few(8);
   few.set_load(7, 12);
@@ -189,6 +253,18 @@ TEST(Planner, FewOrLargeOrSlowProcessesThatFillTheMachineHaveNoHomes) {
   for (Machine* machine : {&few, &large, &slow}) {
     machine->plan(10);
     EXPECT_TRUE(machine->homes().empty());
+  }
+}
+
+TEST(Planner, AThreadedMeshGetsRoomierHomesUnlessItComputes) {
+  for (const auto& [load, turn, cores] :
+       {std::tuple{0.5, 30e-6, 6}, {4.0, 2e-4, 7}, {7.0, 2e-4, 8}, {1.5, 1e-3, 0}}) {
+    Machine machine(8);
+    machine.set_load(load, 40, turn);
+    for (Dweller& dweller : machine.dwellers) dweller.is_threaded = true;
+    machine.plan(2);
+    EXPECT_EQ(machine.homes().size(), cores);
+    EXPECT_FALSE(machine.planner.is_overfull());
   }
 }
 

@@ -1,7 +1,8 @@
 """service.py PORT [ADDRESS]: a lightly loaded event loop that echoes, or with an address asks.
 
 With BLOCKING in its environment it is a busy blocking thread instead.
-Between two turns it evaluates each line of its input, and prints the result.
+Between two turns it evaluates each line of its input, and prints the result. The blocking thread does so at
+each turn until that is not False.
 """
 
 import os
@@ -22,13 +23,17 @@ def childs_view():
     return subprocess.check_output([sys.executable, "-c", code], env={}, text=True).strip()
 
 
+def cores_of(thread):
+    """From /proc, so that no call can have changed them."""
+    with open(f"/proc/{thread}/status", "rb", buffering=0) as status:
+        return status.read().partition(b"Cpus_allowed_list:")[2].split()[0].decode()
+
+
 def new_threads_view():
-    """From /proc, so that no call of the thread's own can have changed it."""
     done = threading.Event()
     thread = threading.Thread(target=done.wait)
     thread.start()
-    with open(f"/proc/self/task/{thread.native_id}/status") as status:
-        [cores] = [line.split()[1] for line in status if line.startswith("Cpus_allowed_list")]
+    cores = cores_of(thread.native_id)
     done.set()
     return cores
 
@@ -44,6 +49,29 @@ def pin_a_thread_to_each_core():
     return ids
 
 
+def answer_from_new_threads(count):
+    def answer():
+        peer.send(peer.recv(1))
+        watched.poll()
+
+    for _ in range(count):
+        thread = threading.Thread(target=answer)
+        thread.start()
+        thread.join()
+
+
+def go_on_without_rings():
+    peer.close()
+    listener = socket.create_server(("127.0.0.1", 0))
+    near, far = socket.create_connection(listener.getsockname()), listener.accept()[0]
+    while near.send(b"x") and far.recv(1):
+        time.sleep(0.002)
+
+
+def only_core():
+    return (cores := cores_of("self")).isdigit() and cores
+
+
 def compute_for_ever():
     while True:
         pass
@@ -57,12 +85,13 @@ else:
     peer = socket.create_server(("", int(port))).accept()[0]
 if "BLOCKING" in os.environ:
     os.set_blocking(sys.stdin.fileno(), False)
+    line = ""
     while byte := peer.recv(1):
-        if line := sys.stdin.readline():
-            print(eval(line), flush=True)
-        done_at = time.perf_counter() + 80e-6  # too long for its peer to spin
-        while time.perf_counter() < done_at:
-            pass
+        line = line or sys.stdin.readline()
+        if line and (result := eval(line)) is not False:
+            print(result, flush=True)
+            line = ""
+        time.sleep(30e-6)  # so that its peer has gone to sleep, even if that had lost its core
         peer.send(byte)
 watched = select.epoll()
 watched.register(peer, select.EPOLLIN)

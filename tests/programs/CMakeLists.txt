@@ -20,11 +20,13 @@ add_executable(grpc_echo peers/grpc_echo.cpp echo.pb.cc echo.grpc.pb.cc)
 target_include_directories(grpc_echo SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(grpc_echo PRIVATE PkgConfig::grpc)
 
-foreach(group IN ITEMS backends bulk hand_back passing peers runtimes stores transfers web)
-  add_pytest(programs.${group} test_${group}.py SELECT "not short_lived" PROCESSORS 4 TIMEOUT 1200)
+foreach(group IN ITEMS backends bulk hand_back holders idle_child passing peers reasons runtimes stores transfers web)
+  add_pytest(programs.${group} test_${group}.py SELECT "not short_lived" PROCESSORS 2 TIMEOUT 1200)
 endforeach()
 # Until it is paired, a connection sends half a megabyte on TCP in each millisecond that either end or the
 # agent waits for a core. Beside other tests, these would measure that wait.
 add_pytest(programs.short_lived . SELECT short_lived TIMEOUT 1200)
-set_tests_properties(programs.short_lived PROPERTIES RUN_SERIAL ON)
-add_pytest(programs.recent_node test_recent_node.py PROCESSORS 4 TIMEOUT 1200)
+set_quiet(programs.short_lived)
+add_pytest(programs.recent_node test_recent_node.py PROCESSORS 2 TIMEOUT 1200)
+add_pytest(programs.dotnet test_dotnet.py PROCESSORS 2 TIMEOUT 1200)
+add_fixture(dotnet 1 "import dotnet\nfor release in dotnet.RELEASES: dotnet.root_of(release)")

@@ -17,6 +17,8 @@ MIGRATIONS = 100
 BURST_ON_TCP = 3584 << 10
 RING_BYTES = 1 << 20
 
+LATENESS = []  # For each call of `measure`, whether its bar was late.
+
 HTTP_ECHO = (PYTHON, PEERS / "http_echo.py", PORT)
 
 
@@ -61,11 +63,11 @@ def endure_checker(lab, protocol, server, vms=(CLIENT, SERVER), migrations=MIGRA
 
 
 def measure(lab, step, **bar):
-    """The bar is due after 2 s. On busy cores that is expected to fail, and it must then be met by 20 s."""
+    """The bar must be met by 20 s. It is due after 2 s, and conftest.py limits how often it may be late."""
     start = time.monotonic()
     with lab.on_rings(**bar) as is_met:
         while time.monotonic() - start < 2:
             step()
+        LATENESS.append(not is_met())
         while time.monotonic() - start < 20 and not is_met():
-            lab.expected_failure = "a connection uses TCP while its ends or the agent wait for a core"
             step()

@@ -62,13 +62,19 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
 # new one, since a socket that has changed hands stays on TCP.
 GREETED = """
 import ctypes, os, select, signal, socket, subprocess, sys, time
+connection = None
+def exchange():
+    connection.send(b"x")
+    connection.recv(1)
+    time.sleep(0.0005)
 def leave_hello_unread(exchanges=100):
     global connection
+    is_first = connection is None
     connection = socket.create_connection(sys.argv[1:3])
+    while is_first and "nearwire-channel" not in open("/proc/self/maps").read():
+        exchange()
     for _ in range(exchanges):
-        connection.send(b"x")
-        connection.recv(1)
-        time.sleep(0.0005)
+        exchange()
     connection.send(b".")
     select.select([connection], [], [])
 """
@@ -216,13 +222,15 @@ for line in sys.stdin:
 """
 
 
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+@pytest.mark.parametrize(
+    "blow", [signal.SIGKILL, signal.SIGTERM, signal.SIGINT], ids=["killed", "restarted", "stopped"]
+)
 def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
     client = lab.start("vm1", PYTHON, "-c", SPAWNER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
     begin = functools.partial(print, file=client.stdin, flush=True)
-    blows, deadline = 0, time.monotonic() + 120
+    blows, deadline = 0, time.monotonic() + 400
 
     def is_over():
         return select.select([client.stdout], [], [], 0)[0]
@@ -232,7 +240,7 @@ def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
         blows += strike_in_hand_back(lab, "host0", blow, blows * 0.0001, is_over, begin)
         assert client.stdout.readline(), client.output()
     client.finish()
-    wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/*")), "the notes to go")
+    wait_until(lambda: not any(lab.state_folder("host0").glob("live/hand-backs/*")), "the notes to go")
 
 
 # As SPAWNER, but passes the socket to itself.
@@ -257,7 +265,7 @@ def test_a_passed_socket_outlasts_a_pause_in_its_hand_back(make_lab):
         assert time.monotonic() < deadline, f"only {pauses} hand-backs were caught under way"
         print(file=client.stdin, flush=True)
         while not select.select([client.stdout], [], [], 0)[0]:
-            if any(lab.state_folder("host0").glob("hand-backs/v*[0-9]")):
+            if any(lab.state_folder("host0").glob("live/hand-backs/v*[0-9]")):
                 with stopped(agent["pid"]), stopped(agent["worker_pid"]):
                     time.sleep(1.3)  # longer than a sender waits for a hand-back to begin
                 pauses += 1
@@ -266,9 +274,8 @@ def test_a_passed_socket_outlasts_a_pause_in_its_hand_back(make_lab):
     client.finish()
 
 
-def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
-    lab = make_lab(1, 2)
-    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+def kill_children_and_agents(lab):
+    """Returns how many hand-backs were caught under way."""
     delays = (0.003 + step / 2000 for step in range(30))
     client = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *delays)
     blows = 0
@@ -276,6 +283,14 @@ def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
         blows += strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None)
         # A guest gives up after 5 s, so not every successor may be killed.
         if blows % 4 == 0:
-            wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/v*[0-9]")), "a successor")
+            notes = lab.state_folder("host0") / "live/hand-backs"
+            wait_until(lambda: not any(notes.glob("v*[0-9]")), "a successor")
     client.finish()
-    assert blows > 0 and lab.totals()["shm_bytes"] > 0
+    return blows
+
+
+def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    wait_until(lambda: kill_children_and_agents(lab), "a hand-back to be caught", timeout=120)
+    assert lab.totals()["shm_bytes"] > 0

@@ -133,4 +133,6 @@ def test_sshd_with_scp(lab, folder, original):
     lab.verify()
     copy_for_a_while()
     master.assert_running()
-    assert lab.totals()["shm_bytes"] == 0, "sshd takes each connection through exec, which keeps it on TCP"
+    # sshd takes each connection through exec. For root it keeps no monitor, so one holder is left.
+    totals = lab.totals()
+    assert totals["shm_bytes"] > totals["tcp_bytes"] / 10

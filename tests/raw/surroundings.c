@@ -291,6 +291,9 @@ static void many_forks(void) {
     if (child == 0) _exit(0);
     EXPECT(waitpid(child, NULL, 0) == child);
   }
+  // A fork ends both offers, and only a call makes a new one. The first write would wait for the reader's.
+  char byte = 0;
+  EXPECT(recv(ends[0], &byte, 1, MSG_DONTWAIT) == -1 && errno == EAGAIN);
 }
 
 static void label(void) {

@@ -34,7 +34,7 @@ def expect_the_unread_bytes(make_lab, build, folder, *more):
     lab = make_lab(1, 1)
     command = [TEST_BIN / "raw_surroundings_glibc", "leave_unread", folder / "heir"]
     with lab.on_rings(at_least=1000):
-        assert lab.run("vm0", *command, env={"NEARWIRE_EAGER": "wait"}).stdout == "passed\n"
+        assert lab.run("vm0", *command, env={"NEARWIRE_EAGER": "patient"}).stdout == "passed\n"
 
 
 @pytest.mark.parametrize("kind", BUILDERS)

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import PYTHON, TEST_BIN
 
-EAGER = {"NEARWIRE_EAGER": "wait"}
+EAGER = {"NEARWIRE_EAGER": "patient"}
 WAYS = ["writable", "protected", "in_variable", "in_file", "mapped_twice", "attached"]
 WHEN = pytest.mark.parametrize("when", ["before", "after"])
 

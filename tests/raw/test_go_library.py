@@ -17,11 +17,13 @@ NO_READER_FOR_A_RING = {
     "TestWriteTimeoutFluctuation",
     "TestWriteTimeoutMustNotReturn",
     # These send megabytes to a server that stops reading, and a socket takes as much of that as TCP's does.
+    "TestClientCallsCloseOnlyOnce",
     "TestHandlerAbortRacesBodyRead",
     "TestIssue3595",
     "TestRequestBodyLimit",
     "TestRequestBodyLimit_h1",
     "TestServerGracefulClose",
+    "TestTransportReqCancelerCleanupOnRequestBodyWriteError",
 }
 # This one looks in strace's output for a sendfile of 1 KiB on a new connection. By default that goes to the
 # kernel. NEARWIRE_EAGER would put it on a ring, where there is no such call to see.
@@ -33,8 +35,18 @@ RACE_THE_SCHEDULER = {
     "TestClientTimeoutKillsConn_AfterHeaders",
     "TestCancelRequestWhenSharingConnection",
 }
+# These write until they are cut off, and spill whenever their readers wait for a core. So the scheduler
+# decides both their share and their weight among the others. They must use rings, and are counted apart.
+ENDLESS = {
+    "TestIssue4191_InfiniteGetTimeout",
+    "TestIssue4191_InfiniteGetToPutTimeout",
+    "TestServerNoWriteTimeout",
+    "TestServerWriteTimeout",
+}
 
-RING_SHARE = {"net": 0.9, "net/http": 0.5}
+RING_SHARE = {"net": 0.9, "net/http": 0.65}
+# Only 37 of the connections of `net` carry bytes. The others are paired if the agent beats their close.
+PAIRINGS = {"net": 35, "net/http": 500}
 
 
 def selection(names):
@@ -71,11 +83,13 @@ def test_same_results_on_rings(make_lab, toolchain, package):
 
     names = set(re.findall(r"^(?:Test|Example|Fuzz)\w*$", run("-test.list=.", plain=True).stdout, re.M))
     eager = {"NEARWIRE_EAGER": "wait"}
-    counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL - RACE_THE_SCHEDULER
+    counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL - RACE_THE_SCHEDULER - ENDLESS
     results = compare(counted, eager, lab.on_rings(share=RING_SHARE[package], at_least=1_000_000))
+    if package == "net/http":
+        results += compare(names & ENDLESS, eager, lab.on_rings(share=0, at_least=1_000_000))
     results += compare(names & NO_READER_FOR_A_RING, eager)
     results += compare(names & WATCHES_THE_KERNEL, {})
     results += compare(names & RACE_THE_SCHEDULER, eager | {"GOMAXPROCS": "1"})
     print({result: results.count(result) for result in ["PASS", "FAIL", "SKIP"]}, lab.totals())
     assert results.count("PASS") > 150
-    assert lab.totals()["paired_connections"] > 50
+    assert lab.totals()["paired_connections"] > PAIRINGS[package]

@@ -7,7 +7,7 @@ from harness import TEST_BIN
 def run_scene(make_lab, scene):
     """Returns the bytes that used rings, of about 2,100."""
     lab = make_lab(1, 1)
-    for options in [{"plain": True}, {"env": {"NEARWIRE_EAGER": "wait"}}]:
+    for options in [{"plain": True}, {"env": {"NEARWIRE_EAGER": "patient"}}]:
         assert lab.run("vm0", TEST_BIN / "raw_uring", scene, **options).stdout == "passed\n"
     return lab.totals()["shm_bytes"]
 

@@ -5,13 +5,14 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from emulator import run_on_debians_kernel
 from harness import BUILD, TEST_BIN
 
-EAGER = {"NEARWIRE_EAGER": "wait"}
+EAGER = {"NEARWIRE_EAGER": "patient"}
 DYNAMIC = TEST_BIN / "raw_surroundings_glibc"
 STATIC = TEST_BIN / "raw_surroundings_static"
 BOTH = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
@@ -31,6 +32,15 @@ def expect_rings(lab, *command, share=0.9, **options):
 def expect_tcp(lab, *command):
     assert lab.run("vm0", *command, env=EAGER).stdout == "passed\n"
     assert lab.totals()["shm_bytes"] == 0
+
+
+def test_a_patient_program_gets_its_rings_from_a_slow_agent(lab):
+    with lab.on_rings(at_least=1000):
+        lab.cli("lab", "pause", "host0")
+        program = lab.start("vm0", DYNAMIC, "plain", env=EAGER)
+        time.sleep(0.3)
+        lab.cli("lab", "resume", "host0")
+        assert program.finish() == "passed\n"
 
 
 @pytest.mark.parametrize("scene", ["first_socket_in_vfork_child", "code_by_mprotect", "many_forks"])
@@ -53,7 +63,7 @@ def test_an_inherited_connection_is_followed_from_the_start(make_lab):
     asked = lab.run("vm1", TEST_BIN / "raw_talker_dynamic", "ask", lab.addr("vm0"), 7300)
     assert asked.stdout == "verified\n"
     assert server.finish() == "passed\n"
-    assert lab.totals()["shm_bytes"] == 0  # it has changed hands
+    assert lab.totals()["shm_bytes"] > 0  # it has changed hands, and has one holder
 
 
 def test_reloading_a_library_takes_no_more_memory(lab):

@@ -10,7 +10,7 @@ from other_libcs import build_for_new_glibc, build_for_old_glibc
 
 HERE = Path(__file__).parent
 PARTS = [BUILD / "lib/nearwire" / name for name in ["libnearwire.so", "nearwire-loader"]]
-EAGER = {"NEARWIRE_EAGER": "wait"}
+EAGER = {"NEARWIRE_EAGER": "patient"}
 LOADER_FOR_ALL = {"NEARWIRE_FRONT_END": "raw"}
 
 

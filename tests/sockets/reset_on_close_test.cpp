@@ -1,5 +1,5 @@
 // The agent may be slow to set reset-on-close, so that the reader has moved on by then.
-#include "agent/channels/tenant.hpp"
+#include "agent/local/loans.hpp"
 #include "connection.hpp"
 
 namespace nearwire::sockets {
@@ -15,7 +15,7 @@ class LateResetOnClose : public testing::Test {
     ASSERT_EQ(getsockopt(reader_, SOL_SOCKET, SO_COOKIE, &cookie, &size), 0);
     tenancy_.state.store(Tenancy::kAttached);
     tenancy_.descriptor.store(reader_);
-    errand_.add({&tenancy_.state, &tenancy_.descriptor, cookie});
+    agent::add_reader(readers_, {&tenancy_.state, &tenancy_.descriptor, cookie});
   }
   void TearDown() override { close(reader_); }
 
@@ -28,7 +28,7 @@ class LateResetOnClose : public testing::Test {
 
   // Whether the errand leaves the socket with reset-on-close, or with urgent data in line.
   bool errand_changes_options() {
-    errand_.apply(agent::Process(getpid()));
+    agent::reset_on_close(agent::Process(getpid()), readers_);
     EXPECT_EQ(tenancy_.state.load() & (Tenancy::kLingerDone | Tenancy::kLingerFailed), Tenancy::kLingerDone);
     return is_on(SO_LINGER) || is_on(SO_OOBINLINE);
   }
@@ -44,7 +44,7 @@ class LateResetOnClose : public testing::Test {
   }
 
   int reader_ = socket(AF_INET, SOCK_STREAM, 0);
-  agent::ResetOnClose errand_;
+  std::vector<agent::SlotEnd> readers_;
 };
 
 TEST_F(LateResetOnClose, IsSetWhileTheRingHasBytes) {

@@ -83,17 +83,21 @@ def pause_agent(lab):
     lab.cli("lab", "pause", "host0")
 
 
-def stop_agent(lab):
-    os.kill(json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["pid"], signal.SIGTERM)
+def stop_agent(lab, number=signal.SIGTERM):
+    os.kill(json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["pid"], number)
     folder = lab.state_folder("host0")
     wait_until(lambda: lab.cli("status", "--state-dir", folder, check=False).returncode, "the agent to stop")
+
+
+def seal_and_stop_agent(lab):
+    stop_agent(lab, signal.SIGINT)
 
 
 def go_on(server):
     print(file=server.stdin, flush=True)
 
 
-@pytest.mark.parametrize("remove_agent", [pause_agent, stop_agent])
+@pytest.mark.parametrize("remove_agent", [pause_agent, stop_agent, seal_and_stop_agent])
 @pytest.mark.parametrize("way", WAYS)
 def test_a_program_under_nearwire_needs_no_agent(make_lab, way, remove_agent):
     lab = make_lab(1, 2)
@@ -228,10 +232,11 @@ print(connection.send(b"x"), connection.getpeername() == socket.socket(fileno=co
 """
 
 
-def test_an_exec_that_fails_with_no_agent_leaves_the_socket_as_it_was(make_lab):
+@pytest.mark.parametrize("stop", [stop_agent, seal_and_stop_agent])
+def test_an_exec_that_fails_with_no_agent_leaves_the_socket_as_it_was(make_lab, stop):
     lab = make_lab(1, 2)
     server = hold_unread(lab, FAILING_EXEC)
-    stop_agent(lab)
+    stop(lab)
     go_on(server)
     assert server.finish().endswith("holding\nunread1 True\n")
 
@@ -242,10 +247,11 @@ os.write(1, connection.recv(6))
 """
 
 
-def test_a_helper_outside_nearwire_costs_its_parent_nothing_with_no_agent(make_lab):
+@pytest.mark.parametrize("stop", [stop_agent, seal_and_stop_agent])
+def test_a_helper_outside_nearwire_costs_its_parent_nothing_with_no_agent(make_lab, stop):
     lab = make_lab(1, 2)
     server = hold_unread(lab, IDLE_OUTSIDER)
-    stop_agent(lab)
+    stop(lab)
     go_on(server)
     assert server.finish().endswith("holding\nunread")
 

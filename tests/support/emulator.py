@@ -15,7 +15,8 @@ from pathlib import Path
 
 from harness import BUILD, sole_use_of
 
-STATUS_MARK = "emulated command ended with "
+# Without the last, the kernel panics if QEMU's timer thread waits for a core at one moment of the boot.
+BOOT_OPTIONS = "console=ttyS0 quiet loglevel=3 panic=-1 mitigations=off no_timer_check"
 
 INIT = """#!/busybox sh
 set -e
@@ -34,6 +35,8 @@ mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
 mkdir /dev/pts /dev/shm; ln -s /proc/self/fd /dev/fd
 mount -t devpts pts /dev/pts; mount -t tmpfs shm /dev/shm; mount -t tmpfs -o mode=755 run /run
 mount -t cgroup2 none /sys/fs/cgroup
+# podman cannot keep containers on an overlay, which this root is.
+mkdir -p /var/lib/containers; mount -t tmpfs containers /var/lib/containers
 mkdir -p /lib/modules; ln -s {modules} /lib/modules/
 ip link set lo up
 # Before 6.4, a busy kernel leaves packets to ksoftirqd. They should still arrive before their sender goes on.
@@ -47,7 +50,10 @@ for hook in input output; do
 done
 cd {folder}
 {command} </dev/null 2>&1 | cat
-echo "{mark}${{PIPESTATUS[0]}}"
+# The status has a port to itself, since the kernel's messages cut into the console's lines.
+echo "${{PIPESTATUS[0]}}" >/dev/ttyS1
+# This waits until a port has sent everything.
+for port in /dev/ttyS[01]; do stty -F "$port" opost; done
 echo o >/proc/sysrq-trigger; sleep 60
 """
 
@@ -69,22 +75,31 @@ def unpacked_kernel():
     return folder
 
 
-def make_initrd(work, kernel, command):
+def copy_modules(work, kernel, needed):
+    """Their names in work/modules are in the order for loading. Returns the folder of all the kernel's."""
     [modules] = (kernel / "lib/modules").iterdir()
-    needed = ["virtio_pci", "9pnet_virtio", "9p", "overlay"]
     listing = output_of("modprobe", "-d", kernel, "-S", modules.name, "--show-depends", "-a", *needed)
     (work / "modules").mkdir()
     for order, module in enumerate(dict.fromkeys(re.findall(r"^insmod (\S+)", listing, re.MULTILINE))):
-        shutil.copy(module, work / "modules" / f"{order:02}.ko")
+        shutil.copy(module, work / "modules" / f"{order:02}-{Path(module).name}")
+    return modules
+
+
+def pack_initrd(work, init):
     shutil.copy("/bin/busybox", work)
-    (work / "init").write_text(INIT)
+    (work / "init").write_text(init)
     (work / "init").chmod(0o755)
-    quoted = {"build": BUILD, "modules": modules, "folder": Path.cwd()}
-    quoted = {name: shlex.quote(str(path)) for name, path in quoted.items()}
-    (work / "session").write_text(SESSION.format(command=shlex.join(command), mark=STATUS_MARK, **quoted))
     names = "\n".join(str(path.relative_to(work)) for path in sorted(work.rglob("*")))
     output_of("cpio", "--quiet", "--create", "--format=newc", "--file=initrd", input=names, cwd=work)
     return work / "initrd"
+
+
+def make_initrd(work, kernel, command):
+    modules = copy_modules(work, kernel, ["virtio_pci", "9pnet_virtio", "9p", "overlay"])
+    quoted = {"build": BUILD, "modules": modules, "folder": Path.cwd()}
+    quoted = {name: shlex.quote(str(path)) for name, path in quoted.items()}
+    (work / "session").write_text(SESSION.format(command=shlex.join(command), **quoted))
+    return pack_initrd(work, INIT)
 
 
 def run_on_debians_kernel(*command, timeout=3000, cores=4, boot_options="", in_turns=False):
@@ -93,23 +108,23 @@ def run_on_debians_kernel(*command, timeout=3000, cores=4, boot_options="", in_t
     With `in_turns` one thread emulates all the cores, so that none runs while the kernel patches its code.
     """
     kernel = unpacked_kernel()
-    cores = min(cores, len(os.sched_getaffinity(0)))
+    cores = cores if in_turns else min(cores, len(os.sched_getaffinity(0)))
     with tempfile.TemporaryDirectory(prefix="nearwire-emulator-") as work:
-        qemu = ["timeout", "--foreground", str(timeout), "qemu-system-x86_64", "-cpu", "max"]
-        qemu += ["-accel", "tcg,thread=single" if in_turns else "tcg"]
+        qemu = ["setpriv", "--pdeathsig=TERM", "timeout", "--foreground", str(timeout), "qemu-system-x86_64"]
+        qemu += ["-cpu", "max", "-accel", "tcg,thread=single" if in_turns else "tcg"]
         qemu += ["-smp", str(cores), "-m", "4G", "-nic", "none", "-nodefaults", "-display", "none"]
-        qemu += ["-serial", "stdio", "-no-reboot", "-kernel", *kernel.glob("boot/vmlinuz-*")]
+        qemu += ["-serial", "stdio", "-serial", f"file:{work}/status"]
+        qemu += ["-no-reboot", "-kernel", *kernel.glob("boot/vmlinuz-*")]
         qemu += ["-initrd", make_initrd(Path(work), kernel, [str(word) for word in command])]
-        qemu += ["-append", f"console=ttyS0 quiet loglevel=3 panic=-1 mitigations=off {boot_options}"]
+        qemu += ["-append", f"{BOOT_OPTIONS} {boot_options}"]
         qemu += ["-virtfs", "local,path=/,mount_tag=outer,security_model=none,readonly=on,multidevs=remap"]
-        status = None
         streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "errors": "replace"}
-        with subprocess.Popen(qemu, **streams) as machine:
+        # Linux shares a core among sessions, and all that ctest starts would otherwise have one share.
+        with subprocess.Popen(qemu, start_new_session=True, **streams) as machine:
             for line in machine.stdout:
                 print(line, end="", flush=True)
-                if line.startswith(STATUS_MARK):
-                    status = int(line.removeprefix(STATUS_MARK))
-        return status
+        status = Path(work, "status")
+        return int(text) if status.exists() and (text := status.read_text()) else None
 
 
 if __name__ == "__main__":

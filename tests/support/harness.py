@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import resource
 import secrets
 import shutil
 import signal
@@ -27,6 +28,11 @@ def wait_until(condition, what, timeout=30):
         assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
         time.sleep(0.01)
     return result
+
+
+def raise_descriptor_limit():
+    """A login may open only 1,024 until it asks for more, and tests make thousands of connections."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
 
 
 def skip_for_want_of(what):
@@ -97,7 +103,6 @@ class Lab:
         self.host_of = {f"vm{index}": self.hosts[index // vms] for index in range(hosts * vms)}
         self._up_args = ["--hosts", hosts, "--vms", vms, *up_args]
         self._processes = []
-        self.expected_failure = None  # is reported once the test's other checks have passed
 
     def __enter__(self):
         try:

@@ -1,13 +1,14 @@
 """Builds earlier releases from the repository's history."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
 
 from harness import BUILD, skip_for_want_of, sole_use_of
 
-RELEASE_0_2_0 = "76ab6bf"
-RELEASE_0_3_0 = "113b47f"
+RELEASE_0_4_0 = "88c8cce"
+RELEASES = {"0.4.0": RELEASE_0_4_0}
 REPOSITORY = Path(__file__).resolve().parents[2]
 
 
@@ -22,9 +23,13 @@ def build_of(commit):
                 skip_for_want_of(f"the repository's history, to build commit {commit}")
             source.mkdir()
             subprocess.run(["tar", "-xC", source], input=archive.stdout, check=True)
+        if (source / "complete").exists():
+            return source / "build"
         options = ["-G", "Ninja", "-DNEARWIRE_TESTS=OFF", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1"]
         subprocess.run(["cmake", "-S", source, "-B", source / "build", *options], check=True)
-        subprocess.run(["cmake", "--build", source / "build", "--parallel", "4"], check=True)
+        jobs = min(8, len(os.sched_getaffinity(0)))
+        subprocess.run(["cmake", "--build", source / "build", "--parallel", str(jobs)], check=True)
+        (source / "complete").touch()
     return source / "build"
 
 

@@ -53,7 +53,7 @@ def strike_in_hand_back(lab, host, blow, delay, is_over, begin=lambda: None):
     try:
         with open(os.pidfd_open(wait_until(find_worker, "an agent")), "rb") as worker:
             begin()
-            while not any(folder.glob("hand-backs/v*[0-9]")):
+            while not any(folder.glob("live/hand-backs/v*[0-9]")):
                 if is_over():
                     return False
                 time.sleep(0.0001)

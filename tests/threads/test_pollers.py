@@ -2,21 +2,21 @@
 
 import subprocess
 
+from agent_helpers import connections
 from harness import PYTHON, wait_until
 
 PORT = 7000
 THREADS = 400
 
-# Each thread polls its connection, and a pipe too if there is an argument. It reads just what has come.
+# Each thread polls its connection, and its own pipe if there is an argument. It reads just what has come.
 SERVER = f"""
 import os, select, socket, sys, threading
 def serve(connection):
     waiting = select.poll()
-    for each in [connection, *others]:
+    for each in [connection, *os.pipe()[:1]] if sys.argv[1:] else [connection]:
         waiting.register(each, select.POLLIN)
     while waiting.poll() and (request := connection.recv(8)):
         connection.send(request)
-others = os.pipe()[:len(sys.argv) - 1]
 listener = socket.create_server(("", {PORT}))
 while True:
     threading.Thread(target=serve, args=[listener.accept()[0]]).start()
@@ -62,6 +62,17 @@ def test_threads_that_find_no_bells_leave_their_rings_to_the_others(lab):
     wait_until(lambda: 0 < lab.totals()["shm_connections"] < THREADS * 2 // 3, "some to leave", timeout=120)
     await_rounds(lab, 10)
     lab.wait_for_ring_traffic()
+    client.finish()
+
+
+def test_ss_says_why_they_have_left(lab):
+    _, client = start(lab, "pipe")
+
+    def most_ends_have_the_reason():
+        reasons = [row["reason_code"] for row in connections(lab)]
+        return reasons.count("many_pollers") > THREADS and "little_traffic" not in reasons
+
+    wait_until(most_ends_have_the_reason, "the reason", timeout=120)
     client.finish()
 
 

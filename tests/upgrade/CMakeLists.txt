@@ -12,3 +12,9 @@ add_pytest(upgrade_running test_running_programs.py PROCESSORS 4 TIMEOUT 1500
 add_pytest(upgrade_state test_released_state.py PROCESSORS 1 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(upgrade_rolling test_rolling.py PROCESSORS 4 TIMEOUT 1500
            ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
+
+add_library(upgrade_later_release MODULE later_release.cpp)
+set_target_properties(upgrade_later_release PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_include_directories(upgrade_later_release PRIVATE ${PROJECT_SOURCE_DIR}/src)
+add_pytest(upgrade_later test_later_release.py
+           ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent LATER_RELEASE=$<TARGET_FILE:upgrade_later_release>)

@@ -1,15 +1,15 @@
-"""Fixtures for tests that begin under each earlier release."""
+"""Fixtures for tests that begin under the last release."""
 
 import contextlib
 
 import harness
 import pytest
-from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of, install
+from releases import RELEASE_0_4_0, build_of, install
 
 
-@pytest.fixture(scope="module", params=[RELEASE_0_2_0, RELEASE_0_3_0])
-def release(request):
-    return build_of(request.param)
+@pytest.fixture(scope="module")
+def release():
+    return build_of(RELEASE_0_4_0)
 
 
 @pytest.fixture

@@ -4,10 +4,15 @@ import gzip
 import json
 from pathlib import Path
 
+import pytest
 from agent_helpers import LoneAgent
 from harness import PYTHON, Process, wait_until
 
-RELEASED = Path(__file__).with_name("state-0.1.0")
+# The pairings, ring bytes and TCP bytes of the host, vm0 and vm1. Release 0.2.0 has the formats of 0.1.0.
+COUNTS = {
+    "0.1.0": [[3, 202340, 2786], [3, 24680, 369], [3, 177660, 2417]],
+    "0.3.0": [[1, 2044000, 20000], [1, 1022000, 10000], [1, 1022000, 10000]],
+}
 HOLD_NAMESPACE = """
 import signal, socket, sys
 SO_NETNS_COOKIE = 71
@@ -25,14 +30,16 @@ def bring_to_this_boot(state, holders):
         vm["spec"] |= {"netns": f"/proc/{holder.pid}/ns/net", "pid": holder.pid}
 
 
-def test_the_first_release_s_vms_switches_and_totals_are_all_there(folder):
-    state = json.loads((RELEASED / "state.json").read_text())
+@pytest.mark.parametrize("release", COUNTS)
+def test_a_release_s_vms_switches_and_totals_are_all_there(folder, release):
+    released = Path(__file__).with_name(f"state-{release}")
+    state = json.loads((released / "state.json").read_text())
     holders = [Process(["unshare", "--net", PYTHON, "-c", HOLD_NAMESPACE]) for _ in state["vms"]]
     try:
         bring_to_this_boot(state, holders)
         (folder / "state").mkdir()
         (folder / "state/state.json").write_text(json.dumps(state))
-        (folder / "state/totals").write_bytes(gzip.decompress((RELEASED / "totals.gz").read_bytes()))
+        (folder / "state/totals").write_bytes(gzip.decompress((released / "totals.gz").read_bytes()))
         with LoneAgent(folder) as agent:
             status = agent.status()
             assert '"level":"info"' in agent.process.output() and "warning" not in agent.process.output()
@@ -50,6 +57,5 @@ def test_the_first_release_s_vms_switches_and_totals_are_all_there(folder):
     def counts(totals):
         return [totals[name] for name in ("paired_connections", "shm_bytes", "tcp_bytes")]
 
-    assert counts(status["totals"]) == [3, 202340, 2786]
-    assert counts(status["vm_totals"]["vm0"]) == [3, 24680, 369]
-    assert counts(status["vm_totals"]["vm1"]) == [3, 177660, 2417]
+    totals = status["totals"], status["vm_totals"]["vm0"], status["vm_totals"]["vm1"]
+    assert [counts(each) for each in totals] == COUNTS[release]

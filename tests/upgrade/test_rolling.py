@@ -61,7 +61,7 @@ def test_no_request_is_lost(lab_of_release, folder, monkeypatch):  # noqa: F811
         install(BUILD, folder)
         for index, host in enumerate(lab.hosts):
             before = hosts_of(lab)[index]
-            assert index == 0 or before["version"] != hosts_of(lab)[0]["version"]
+            assert not os.path.samefile(f"/proc/{before['worker_pid']}/exe", folder / "lib/nearwire/nearwire")
             reload = [folder / "bin/nearwire", "agent", "reload", "--state-dir", lab.state_folder(host)]
             subprocess.run(reload, check=True, timeout=60)
             after = hosts_of(lab)[index]

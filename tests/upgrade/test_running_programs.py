@@ -1,4 +1,4 @@
-"""An upgrade from an earlier release under its running programs loses no byte, and leaves no channel open."""
+"""An upgrade under running programs loses no byte, and leaves no channel beyond the agent's reach."""
 
 import os
 import signal
@@ -29,21 +29,20 @@ def old_lab(lab_of_release):  # noqa: F811
 def upgrade(lab, folder, how):
     worker = host0(lab)["worker_pid"]
     install(BUILD, folder)
-    if how == "reload":
-        lab.cli("agent", "reload")
-    else:
+    if how == "kill":  # between the installation and the reload
         os.kill(worker, signal.SIGKILL)
-    wait_until(lambda: host0(lab)["worker_pid"] != worker, "the new worker")
+        wait_until(lambda: host0(lab)["worker_pid"] != worker, "the next worker")
+    lab.cli("agent", "reload")
     assert os.path.samefile(f"/proc/{host0(lab)['worker_pid']}/exe", folder / "lib/nearwire/nearwire")
 
 
 @pytest.mark.parametrize("how", ["reload", "kill"])
-def test_a_busy_connection_goes_on_over_tcp_and_can_migrate(old_lab, folder, how):
+def test_a_busy_connection_goes_on_and_can_migrate(old_lab, folder, how):
     client = start_echo(old_lab)
     wait_for_path(old_lab, "vm0", "shm")
     upgrade(old_lab, folder, how)
-    wait_until(lambda: not channels_of(client.pid), "the old guest to leave its channel")
     old_lab.migrate("vm0", "host1")
+    wait_until(lambda: not channels_of(client.pid), "the old guest to leave its channel")
     old_lab.verify()
     client.finish()
 
@@ -90,6 +89,7 @@ def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, 
     wait_for_path(lab, "vm0", "shm")
     os.kill(client.pid, signal.SIGSTOP)
     upgrade(lab, folder, how)
+    lab.cli("agent", "drain")
     wait_until(lambda: not channels_of(server.pid), "the sleeping guest to leave its channel")
     os.kill(client.pid, signal.SIGCONT)
     wait_until(lambda: any(each["tcp_received"] > 100_000 for each in connections(lab, "vm0")), "the echoes")

@@ -41,6 +41,7 @@ Words CpuGroups::joining(const std::string& part) const {
 }
 
 void CpuGroups::set_quota(const std::string& part, double cores) const {
+  create_directory(groups_ / part);
   const std::string time = std::to_string(std::lround(cores * kPeriodMicroseconds));
   if (groups_ == unified_) {
     base::write_file(groups_ / part / "cpu.max",

@@ -55,6 +55,13 @@ void confine(pid_t thread, const Cpus& cpus) {
   if (set_affinity(cpus, thread) != 0 && errno != ESRCH) base::fail_errno("moving a thread to CPUs {}", cpus);
 }
 
+void set_batch_policy(pid_t thread, bool batch) {
+  const sched_param none{};
+  if (sched_setscheduler(thread, batch ? SCHED_BATCH : SCHED_OTHER, &none) != 0 && errno != ESRCH) {
+    base::fail_errno("setting a thread's policy");
+  }
+}
+
 Pinned::Pinned(const Cpus& cpus) {
   base::check(set_affinity(cpus), "pinning to CPUs {}", cpus);
 }

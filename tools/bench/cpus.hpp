@@ -18,6 +18,8 @@ Cpus parse_cpus(const std::string& list);
 
 // Keeps another thread on some CPUs. Does nothing if it has ended.
 void confine(pid_t thread, const Cpus& cpus);
+// Gives another thread SCHED_BATCH, or the usual policy. Does nothing if it has ended.
+void set_batch_policy(pid_t thread, bool batch);
 
 // Keeps the calling thread, and whatever it starts, on some CPUs while it lives.
 class Pinned {

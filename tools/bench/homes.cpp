@@ -9,13 +9,12 @@ namespace nearwire::bench {
 
 std::vector<Seconds> cpu_times(const Rig& rig) {
   std::vector<Seconds> times;
-  for (const lab::Vm vm : rig.lab().vms())
-    times.emplace_back(lab::Cgroup(rig.lab().cgroup(vm.name())).cpu_time());
+  for (const lab::Vm vm : rig.vms()) times.emplace_back(lab::Cgroup(rig.lab().cgroup(vm.name())).cpu_time());
   return times;
 }
 
-void give_homes(const Rig& rig, const std::vector<Seconds>& weights, size_t count) {
-  std::vector<lab::Vm> vms = rig.lab().vms();
+void give_homes(const Rig& rig, const std::vector<Seconds>& weights, size_t count, bool as_batch) {
+  std::vector<lab::Vm> vms = rig.vms();
   std::ranges::sort(vms, std::greater(), [&](lab::Vm vm) { return weights[vm.number]; });
   std::map<int, Seconds> burdens;  // by CPU
   for (const lab::Vm vm : vms) {
@@ -26,7 +25,10 @@ void give_homes(const Rig& rig, const std::vector<Seconds>& weights, size_t coun
       burdens[cpus[0]] += weights[vm.number];
     }
     for (const pid_t process : lab::Cgroup(rig.lab().cgroup(vm.name())).processes()) {
-      for (const pid_t thread : lab::threads_of(process)) confine(thread, cpus);
+      for (const pid_t thread : lab::threads_of(process)) {
+        confine(thread, cpus);
+        if (as_batch) set_batch_policy(thread, count > 0);
+      }
     }
   }
 }

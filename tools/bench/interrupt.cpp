@@ -31,4 +31,8 @@ void pause_for(Seconds time) {
   }
 }
 
+void pause_until(std::chrono::time_point<Clock, Seconds> end, const std::atomic<bool>& stop) {
+  while (!stop && Clock::now() < end) pause_for(std::min<Seconds>(end - Clock::now(), Seconds(0.05)));
+}
+
 }  // namespace nearwire::bench

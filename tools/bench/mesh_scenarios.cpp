@@ -3,8 +3,22 @@
 #include "bench/mesh.hpp"
 #include "bench/mover.hpp"
 #include "bench/neighbours.hpp"
+#include "bench/shop.hpp"
 
 namespace nearwire::bench {
+
+larkspur::Shape shape_of(const Settings& settings, uint64_t seed) {
+  return {.seed = seed,
+          .connections = settings.connections,
+          .local_share = settings.local_share.value_or(larkspur::Shape{}.local_share),
+          .mix = settings.mix,
+          .tail_share = settings.tail_share,
+          .work_us = settings.work_us,
+          .workers = settings.workers,
+          .lifetime = settings.lifetime,
+          .shift = settings.shift,
+          .timeout_ms = settings.timeout_ms};
+}
 
 Subject larkspur_subject(const Settings& settings, const std::string& detail) {
   const bool moving = settings.migrations.value_or(0) > 0;
@@ -12,17 +26,16 @@ Subject larkspur_subject(const Settings& settings, const std::string& detail) {
   const int hosts = settings.hosts.value_or(crossing ? 2 : 1);
   if (hosts == 1 && crossing) base::fail("migrations and a local share below 1 need at least 2 hosts");
   const auto start = [=](const Rig& rig, uint64_t seed) {
-    return start_larkspur(rig, {.seed = seed,
-                                .connections = settings.connections,
-                                .local_share = settings.local_share.value_or(larkspur::Shape{}.local_share),
-                                .mix = settings.mix,
-                                .tail_share = settings.tail_share,
-                                .work_us = settings.work_us});
+    return start_larkspur(rig, shape_of(settings, seed));
   };
   Subject subject{
       "Larkspur" + detail,  {.hosts = hosts, .vms = settings.vms}, start,
       settings.concurrency, {"tcp", "nearwire", "floor"},          {"tcp-homes", "nearwire-homes", "bare"}};
-  if (!moving) {  // Sockmap would go on joining two VMs after they had parted.
+  if (settings.workers > 1 || settings.lifetime > 0 || settings.timeout_ms > 0) {
+    // Bare queues have one process at each end, and never close.
+    subject.paths = {"tcp", "nearwire"};
+    subject.more_paths = {"tcp-homes"};
+  } else if (!moving) {  // Sockmap would go on joining two VMs after they had parted.
     subject.paths.emplace_back("sockmap");
     subject.more_paths.emplace_back("sockmap-homes");
   }
@@ -117,6 +130,9 @@ Cases locality(Settings settings) {
 Cases remote(Settings settings) {
   settings.local_share = 0;
   Cases cases{loads_of(settings, " with no local peer", {20, 75}), peak_of(settings, " with no local peer")};
+  settings.local_share = 0.05;
+  cases.push_back(loads_of(settings, " with 5% of calls local", {40}));
+  cases.push_back(peak_of(settings, " with 5% of calls local"));
   for (Case& each : cases) each.paths = {"tcp", "nearwire"};
   return cases;
 }
@@ -226,7 +242,7 @@ std::vector<Scenario> mesh_scenarios() {
       {"work", "Larkspur at 40% with 50 us of work for each call", work},
       {"large", "Larkspur at 40% with four times the services, connections and cores", large},
       {"locality", "Larkspur on 2 hosts with 85%, 50% and no local calls, under migration", locality},
-      {"remote", "Larkspur on 2 hosts with no local calls, at 20%, 75% and at peak", remote},
+      {"remote", "Larkspur on 2 hosts with no local calls or 5%, under load and at peak", remote},
       {"migration", "A busy VM's pause, and its time to return to rings", migration},
       {"bound", "Larkspur's highest load with p99 within 3 times TCP's at a sixth of its peak", bound},
       {"curve", "Larkspur's cores and latency as the load rises", curve},

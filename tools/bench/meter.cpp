@@ -19,7 +19,7 @@ nlohmann::json status_of(const Rig& rig) {
 
 // Asking for the status keeps a core busy for a while. Requests that it delays are not the path's to answer
 // for.
-Carried carried_before_start(const Rig& rig) {
+std::optional<Carried> carried_before_start(const Rig& rig) {
   if (!rig.uses(Carrier::kNearwire)) return {};
   const Carried counts = Carried::from(status_of(rig).at("totals"));
   pause_for(Seconds(0.1));
@@ -27,6 +27,19 @@ Carried carried_before_start(const Rig& rig) {
 }
 
 }  // namespace
+
+void summarise(Figures& figures, const std::string& name, std::vector<double> values) {
+  if (values.empty()) return;
+  std::ranges::sort(values);
+  figures[name + "_ms"] = values[values.size() / 2];
+  figures["worst_" + name + "_ms"] = values.back();
+}
+
+double milliseconds_for(const std::function<void()>& work) {
+  const auto start = Clock::now();
+  work();
+  return 1000 * Seconds(Clock::now() - start).count();
+}
 
 Carried Carried::from(const nlohmann::json& totals) {
   return {totals.at("shm_bytes"), totals.at("tcp_bytes")};
@@ -49,7 +62,11 @@ Meter::Reading::Reading(const Rig& rig) {
   time = Clock::now();
 }
 
-Meter::Meter(const Rig& rig) : rig_(rig), carried_(carried_before_start(rig)), start_(rig), end_(start_) {}
+Meter::Meter(const Rig& rig, bool asks_agents)
+    : rig_(rig),
+      carried_(asks_agents ? carried_before_start(rig) : std::nullopt),
+      start_(rig),
+      end_(start_) {}
 
 void Meter::stop() {
   end_ = Reading(rig_);
@@ -82,6 +99,10 @@ Figures Meter::figures(const larkspur::Report& report) const {
     figures["requests_per_cgroup_second"] = requests / cgroup;
     figures["requests_per_second"] = requests / seconds;
   }
+  if (report.retries + report.failed_requests > 0) {
+    figures["retries"] = report.retries;
+    figures["failed_requests"] = report.failed_requests;
+  }
   if (report.bytes > 0) figures["gb_per_second"] = static_cast<double>(report.bytes) / seconds / 1e9;
   figures["cores"] = cpu / seconds;
   figures["cgroup_cores"] = cgroup / seconds;
@@ -94,10 +115,10 @@ Figures Meter::figures(const larkspur::Report& report) const {
     figures["p99_us"] = report.latency.microseconds_at(0.99);
     figures["p99.9_us"] = report.latency.microseconds_at(0.999);
   }
-  if (rig_.uses(Carrier::kNearwire)) {
-    figures["agent_cores"] = (end_.agents - start_.agents).count() / seconds;
+  if (rig_.uses(Carrier::kNearwire)) figures["agent_cores"] = (end_.agents - start_.agents).count() / seconds;
+  if (carried_) {
     const nlohmann::json status = status_of(rig_);
-    figures["ring_percent"] = 100 * Carried::from(status.at("totals")).ring_share_since(carried_);
+    figures["ring_percent"] = 100 * Carried::from(status.at("totals")).ring_share_since(*carried_);
     // At the end, on the first host. An older build has none.
     figures["homes"] = status.at("hosts").at(0).value("home_cores", nlohmann::json::array()).size();
   }

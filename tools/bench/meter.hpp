@@ -11,6 +11,10 @@ namespace nearwire::bench {
 // Numbers by name, in the order in which they are shown.
 using Figures = nlohmann::ordered_json;
 
+// Adds NAME_ms, the median of some times, and worst_NAME_ms. Adds nothing if there are none.
+void summarise(Figures& figures, const std::string& name, std::vector<double> values);
+double milliseconds_for(const std::function<void()>& work);
+
 // Bytes that programs under Nearwire have written so far.
 struct Carried {
   double rings = 0;
@@ -35,7 +39,8 @@ inline constexpr std::string_view kBatchGroup = "batch";
 //   mode and in the interrupts that hit them.
 class Meter {
  public:
-  explicit Meter(const Rig& rig);
+  // Without `asks_agents`, it leaves out the figures that only they know, and so causes them no work.
+  explicit Meter(const Rig& rig, bool asks_agents = true);
 
   // Ends the stretch, ahead of the work of collecting its counts.
   void stop();
@@ -59,7 +64,7 @@ class Meter {
   };
 
   const Rig& rig_;
-  Carried carried_;
+  std::optional<Carried> carried_;
   Reading start_;
   Reading end_;
   bool has_resumed_ = false;

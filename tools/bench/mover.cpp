@@ -9,14 +9,23 @@ namespace {
 constexpr Seconds kReturnWindow{0.01};
 constexpr Seconds kLongestReturn{5};
 
-void summarise(Figures& figures, const std::string& name, std::vector<double> values) {
-  if (values.empty()) return;
-  std::ranges::sort(values);
-  figures[name + "_ms"] = values[values.size() / 2];
-  figures["worst_" + name + "_ms"] = values.back();
-}
-
 }  // namespace
+
+Figures figures_of(const std::vector<lab::MigrationReport>& reports) {
+  Figures figures = Figures::object();
+  if (reports.empty()) return figures;
+  figures["migrations"] = reports.size();
+  using Report = lab::MigrationReport;
+  for (const auto& [name, field] : {std::pair{"pause", &Report::pause_ms},
+                                    {"nearwire_pause", &Report::nearwire_ms},
+                                    {"copy_pause", &Report::copy_ms},
+                                    {"seal", &Report::depart_ms}}) {
+    std::vector<double> values(reports.size());
+    std::ranges::transform(reports, values.begin(), field);
+    summarise(figures, name, values);
+  }
+  return figures;
+}
 
 Mover::Mover(const Rig& rig, Moves moves)
     : rig_(rig), moves_(std::move(moves)), done_(std::async(std::launch::async, [this] { run(); })) {}
@@ -24,18 +33,7 @@ Mover::Mover(const Rig& rig, Moves moves)
 Figures Mover::finish() {
   stop_ = true;
   done_.get();
-  Figures figures = Figures::object();
-  if (reports_.empty()) return figures;
-  figures["migrations"] = reports_.size();
-  using Report = lab::MigrationReport;
-  for (const auto& [name, field] : {std::pair{"pause", &Report::pause_ms},
-                                    {"nearwire_pause", &Report::nearwire_ms},
-                                    {"copy_pause", &Report::copy_ms},
-                                    {"seal", &Report::depart_ms}}) {
-    std::vector<double> values(reports_.size());
-    std::ranges::transform(reports_, values.begin(), field);
-    summarise(figures, name, values);
-  }
+  Figures figures = figures_of(reports_);
   summarise(figures, "back_on_rings", returns_ms_);
   return figures;
 }
@@ -60,7 +58,7 @@ void Mover::move(lab::Vm vm, lab::Host to) {
 
 void Mover::wait_for_turn() {
   next_ += Seconds(60 / moves_.per_minute);
-  while (!stop_ && Clock::now() < next_) pause_for(std::min<Seconds>(next_ - Clock::now(), Seconds(0.05)));
+  pause_until(next_, stop_);
 }
 
 void Mover::time_return(lab::Vm vm, lab::Host host) {

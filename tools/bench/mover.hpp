@@ -7,6 +7,9 @@
 
 namespace nearwire::bench {
 
+// How many migrations there were, and the median and worst of their times.
+Figures figures_of(const std::vector<lab::MigrationReport>& reports);
+
 struct Moves {
   double per_minute = 0;
   std::vector<lab::Vm> vms;  // to choose from

@@ -42,12 +42,6 @@ constexpr const char* kHaproxyConfig = R"(listen relay
   server only {1}:{0}
 )";
 
-Server serve_nginx(const Rig& rig, lab::Vm vm, const std::string& server) {
-  const std::string config = rig.folder() / "nginx.conf";
-  base::replace_file(config, fmt::format(kNginxConfig, config, server));
-  return rig.serve(vm, kServerPort, {"/usr/sbin/nginx", "-e", "stderr", "-c", config});
-}
-
 std::vector<lab::Vm> vms_from(int first, int count) {
   std::vector<lab::Vm> vms(count);
   for (lab::Vm& vm : vms) vm.number = first++;
@@ -84,6 +78,10 @@ Workload start_echo(const Rig& rig, uint64_t seed, const Echo& echo) {
 
 }  // namespace
 
+std::string endpoint(const std::string& address, int port) {
+  return fmt::format("{}:{}", address, port);
+}
+
 Settings briefly(Settings settings, double seconds) {
   settings.seconds = settings.seconds.value_or(seconds);
   settings.warmup = std::min(settings.warmup, *settings.seconds / 3);
@@ -95,6 +93,7 @@ Words asker(const Rig& rig, uint64_t seed, const Words& options, const std::vect
                 fmt::format("--seed={}", seed)};
   for (const lab::Vm vm : servers) command.push_back("--address=" + vm.ipv4());
   if (rig.uses(Carrier::kQueues)) command.push_back("--memory=" + rig.queue_memory());
+  if (rig.shape().cold) command.emplace_back("--cold");
   return command + options;
 }
 
@@ -159,6 +158,12 @@ std::string write_site(const Rig& rig, uint64_t seed, const Words& options) {
   return site;
 }
 
+Server serve_nginx(const Rig& rig, lab::Vm vm, const std::string& server) {
+  const std::string config = rig.folder() / fmt::format("nginx{}.conf", vm.number);
+  base::replace_file(config, fmt::format(kNginxConfig, config, server));
+  return rig.serve(vm, kServerPort, {"/usr/sbin/nginx", "-e", "stderr", "-c", config});
+}
+
 Server serve_files_by_nginx(const Rig& rig, lab::Vm vm, const std::string& site) {
   return serve_nginx(rig, vm, fmt::format("server {{ listen {} reuseport; root {}; }}", kServerPort, site));
 }
@@ -184,21 +189,23 @@ Server relay_by_haproxy(const Rig& rig, lab::Vm vm, lab::Vm next, const std::str
 
 // Built here, by whichever Go is first in PATH, so that building Nearwire needs none. Debian's Go libraries
 // are for building without modules.
-Words gopher(const Rig& rig, const std::string& protocol, lab::Vm server, const std::string& extra_file) {
+Words gopher(const Rig& rig, const std::string& protocol, const std::string& server,
+             const std::string& extra_file) {
   const std::string program = rig.folder() / ("gopher-" + protocol);
   if (!std::filesystem::exists(program)) {
     const std::filesystem::path sources = base::installed_part("go");
-    Words build{"env", "CGO_ENABLED=0", "GO111MODULE=off",   "GOPATH=/usr/share/gocode", "go", "build",
-                "-o",  program,         sources / "main.go", sources / "protocols.go"};
+    Words build{
+        "env",   "CGO_ENABLED=0",     "GO111MODULE=off",   "GOPATH=/usr/share/gocode", "go", "build", "-o",
+        program, sources / "main.go", sources / "mesh.go", sources / "protocols.go"};
     if (!extra_file.empty()) build.push_back(sources / extra_file);
     Process("go", build).finish(kLongestBuild);
   }
-  return {program, "--protocol=" + protocol, fmt::format("--address={}:{}", server.ipv4(), kServerPort)};
+  return {program, "--protocol=" + protocol, "--address=" + server};
 }
 
 Subject go_subject(std::string name, const std::string& protocol, const std::string& extra_file) {
   const auto start = [=](const Rig& rig, uint64_t seed) {
-    const Words command = gopher(rig, protocol, kServerVm, extra_file);
+    const Words command = gopher(rig, protocol, endpoint(kServerVm.ipv4()), extra_file);
     Server server = rig.serve(kServerVm, kServerPort, command + Words{"--serve"});
     auto client = rig.start(kClientVm, command + Words{fmt::format("--seed={}", static_cast<int64_t>(seed))});
     return Workload(rig, all_of(std::move(server)), all_of(std::move(client)));

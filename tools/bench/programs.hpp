@@ -14,6 +14,9 @@ constexpr Seconds kStartAndEnd{60};  // the most that a program may take beside 
 
 using Server = std::unique_ptr<Process>;
 
+// As HOST:PORT.
+std::string endpoint(const std::string& address, int port = kServerPort);
+
 template <typename... Each>
 Processes all_of(Each... each) {
   Processes all;
@@ -59,6 +62,8 @@ Words web_options(const std::string& protocol = "http", size_t size = 1500);
 constexpr size_t kWebConcurrency = 64;
 // Writes the pages that an asker with these options expects, and returns their folder.
 std::string write_site(const Rig& rig, uint64_t seed, const Words& options);
+// `server` goes into the `http` block of its configuration.
+Server serve_nginx(const Rig& rig, lab::Vm vm, const std::string& server);
 Server serve_files_by_nginx(const Rig& rig, lab::Vm vm, const std::string& site);
 // That server, and an asker with these options.
 Subject nginx_subject(std::string name, const Words& options);
@@ -67,8 +72,9 @@ Server relay_by_nginx(const Rig& rig, lab::Vm vm, lab::Vm next);
 Server relay_by_haproxy(const Rig& rig, lab::Vm vm, lab::Vm next, const std::string& mode,
                         const Words& before = {}, const Words& after = {});
 
-// The command of the Go program, built with `extra_file` if that is not empty, for a server in this VM.
-Words gopher(const Rig& rig, const std::string& protocol, lab::Vm server, const std::string& extra_file = "");
+// The command of the Go program, built with `extra_file` if that is not empty, for a server at this endpoint.
+Words gopher(const Rig& rig, const std::string& protocol, const std::string& server,
+             const std::string& extra_file = "");
 // 64 Go callers that echo 1 KiB.
 Subject go_subject(std::string name, const std::string& protocol, const std::string& extra_file = "");
 

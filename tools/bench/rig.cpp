@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <iostream>
+#include <regex>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -12,6 +13,7 @@
 #include "base/paths.hpp"
 #include "lab/build.hpp"
 #include "lab/cgroup.hpp"
+#include "lab/process.hpp"
 
 namespace nearwire::bench {
 namespace {
@@ -41,11 +43,19 @@ void tune_tcp(const lab::Lab& lab, lab::Vm vm) {
   base::write_file("/proc/sys/net/ipv4/tcp_max_tw_buckets", "2000");
 }
 
+// `part` names a VM, or a host for its agent.
+void confine_all(const lab::Lab& lab, const std::string& part, const Cpus& cpus) {
+  for (const pid_t process : lab::Cgroup(lab.cgroup(part)).processes()) {
+    for (const pid_t thread : lab::threads_of(process)) confine(thread, cpus);
+  }
+}
+
 }  // namespace
 
 Rig::Rig(const RigShape& shape, const Cpus& available)
     : shape_(shape),
-      cpus_(last_of(available, shape.cores * shape.hosts)),
+      cpus_(last_of(available, shape.cores * shape.loaded_hosts())),
+      spare_cpus_(last_of({available.begin(), available.end() - std::ssize(cpus_)}, shape.cores)),
       pinned_(cpus_),
       name_(fmt::format("bench{}", getpid())) {
   lab::require_privilege();
@@ -73,13 +83,17 @@ void Rig::take_down() {
 void Rig::use(const Path& path) {
   take_down();
   path_ = path;
-  Words up{"lab", "up", fmt::format("--hosts={}", shape_.hosts), fmt::format("--vms={}", shape_.vms),
-           fmt::format("--mtu={}", shape_.mtu)};
+  Words up{"lab", "up", fmt::format("--hosts={}", shape_.hosts + (shape_.spare_host ? 1 : 0)),
+           fmt::format("--vms={}", shape_.vms), fmt::format("--mtu={}", shape_.mtu)};
   if (!uses(Carrier::kNearwire)) up.emplace_back("--no-agents");
   for (const std::string& setting : path.settings) up.push_back("--set=" + setting);
   nearwire(up);
   groups_.emplace(lab_.emplace(name_));
-  for (const lab::Vm vm : lab().vms()) tune_tcp(lab(), vm);
+  if (shape_.spare_host) {
+    for (const char* command : {"stop", "start"}) nearwire({"lab", command, spare_host().name()});
+  }
+  for (const lab::Vm vm : vms()) tune_tcp(lab(), vm);
+  for (const lab::Host host : lab().hosts()) confine_all(lab(), host.name(), cpus_of(host));
 
   if (uses(Carrier::kSockmap)) {
     sockmap_.emplace(lab().cgroup());
@@ -90,14 +104,21 @@ void Rig::use(const Path& path) {
   }
 }
 
+std::vector<lab::Vm> Rig::vms() const {
+  std::vector<lab::Vm> all = lab().vms();
+  all.resize(static_cast<size_t>(shape_.hosts) * shape_.vms);
+  return all;
+}
+
 std::string Rig::queue_memory() const {
   return fmt::format("/proc/{}/fd/{}", getpid(), queue_memory_.get());
 }
 
-Cpus Rig::cpus_of(lab::Vm vm) const {
+Cpus Rig::cpus_of(lab::Host host) const {
+  if (host == spare_host()) return spare_cpus_.empty() ? cpus_ : spare_cpus_;
   const auto each = static_cast<ptrdiff_t>(cpus_.size() / shape_.hosts);
-  if (each == 0) return cpus_;
-  const auto first = cpus_.begin() + vm.number / shape_.vms * each;
+  if (each == 0 || shape_.load_on_first_host) return cpus_;
+  const auto first = cpus_.begin() + host.number * each;
   return {first, first + each};
 }
 
@@ -110,8 +131,16 @@ std::string Rig::nearwire(const Words& arguments) const {
       .finish(kLongestCommand);
 }
 
+void Rig::boot(lab::Vm vm) const {
+  nearwire({"lab", "start", vm.name()});
+  tune_tcp(lab(), vm);
+}
+
 lab::MigrationReport Rig::migrate(lab::Vm vm, lab::Host to) const {
-  return nlohmann::json::parse(nearwire({"lab", "migrate", "--json", vm.name(), to.name()}));
+  const bool changes_cores = !path_.homes && cpus_of(lab().host_of(vm)) != cpus_of(to);
+  const std::string report = nearwire({"lab", "migrate", "--json", vm.name(), to.name()});
+  if (changes_cores) confine_all(lab(), vm.name(), cpus_of(to));
+  return nlohmann::json::parse(report);
 }
 
 std::unique_ptr<Process> Rig::start(lab::Vm vm, const Words& command) const {
@@ -123,17 +152,25 @@ std::unique_ptr<Process> Rig::start(lab::Vm vm, const Words& command) const {
   return std::make_unique<Process>(name + " in " + vm.name(), exec + Words{vm.name(), "--"} + command);
 }
 
-std::unique_ptr<Process> Rig::serve(lab::Vm vm, int port, const Words& command) const {
-  auto server = start(vm, command);
-  const std::string listening = fmt::format(":{:04X} 00000000:0000 0A", port);
-  const std::filesystem::path own = fmt::format("/proc/{}", server->pid());
+void Rig::await_listening(Process& server, lab::Vm vm, int port) const {
+  const std::regex listening(fmt::format(":{:04X} 0+:0000 0A", port));
+  const std::filesystem::path own = fmt::format("/proc/{}", server.pid());
+  const auto listens = [&](const char* table) {
+    return exists(own / table) && std::regex_search(base::read_file(own / table), listening);
+  };
   for (const auto start = Clock::now(); Clock::now() - start < Seconds(60); pause_for(Seconds(0.02))) {
-    server->check_running();
+    server.check_running();
     std::error_code ended;
     const bool inside = equivalent(own / "ns/net", lab().netns(vm.name()), ended);
-    if (inside && base::read_file(own / "net/tcp").find(listening) != std::string::npos) return server;
+    if (inside && (listens("net/tcp") || listens("net/tcp6"))) return;
   }
-  server->fail("does not listen");
+  server.fail("does not listen");
+}
+
+std::unique_ptr<Process> Rig::serve(lab::Vm vm, int port, const Words& command) const {
+  auto server = start(vm, command);
+  await_listening(*server, vm, port);
+  return server;
 }
 
 std::string Rig::logs() const {
@@ -154,7 +191,7 @@ std::vector<pid_t> Rig::processes() const {
     std::ranges::copy(lab::Cgroup(lab().cgroup(part.name())).processes(), std::back_inserter(all));
   };
   std::ranges::for_each(lab().hosts(), add);
-  std::ranges::for_each(lab().vms(), add);
+  std::ranges::for_each(vms(), add);
   return all;
 }
 

@@ -53,6 +53,7 @@ Cases choose_cases(const Settings& settings) {
   Cases cases = scenario->cases(settings);
   for (Case& each : cases) {
     each.rig.mtu = settings.mtu;
+    each.rig.cold |= settings.cold;
     each.rig.cores = settings.cores.value_or(each.rig.cores);
   }
   std::erase_if(cases, [&](const Case& each) {
@@ -114,6 +115,7 @@ Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpu
       for (auto& [label, figures] : found[path.name]) {
         const std::string name = label.empty() ? tried.name : tried.name + " " + label;
         if (!rows.contains(name)) rows[name] = {{"name", name}, {"cpus", rig.cpus()}};
+        if (path.name == "tcp" && tried.yardstick) figures["tcp_peak"] = round.tcp.peak_rate;
         figures["turn"] = std::ranges::find(order, path.name, &Path::name) - order.begin();
         rows[name]["paths"][path.name].push_back(figures);
       }
@@ -126,8 +128,8 @@ Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpu
 
 std::vector<Scenario> scenarios() {
   std::vector<Scenario> all;
-  for (const auto group :
-       {mesh_scenarios, mesh_event_scenarios, socket_scenarios, server_scenarios, awkward_scenarios}) {
+  for (const auto group : {mesh_scenarios, mesh_event_scenarios, dense_scenarios, fault_scenarios,
+                           runtime_scenarios, socket_scenarios, server_scenarios, awkward_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(all));
   }
   return all;

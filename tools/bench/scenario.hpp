@@ -22,12 +22,15 @@ struct Settings {
   int turns = 0;
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
+  bool cold = false;
   double warmup = 3;
   uint64_t warmup_requests = 1;
   double settle = 1;
   int mtu = RigShape{}.mtu;
   std::vector<double> loads;  // in percent of TCP's peak
+  std::optional<double> tcp_peak;
   std::optional<size_t> homes;
+  std::optional<double> quota;
   std::string observe;
 
   std::optional<int> hosts;
@@ -40,6 +43,11 @@ struct Settings {
   double tail_share = larkspur::Shape{}.tail_share;
   int64_t work_us = 0;
   std::optional<double> migrations;
+  size_t workers = 1;
+  double lifetime = 0;
+  double shift = 0;
+  int64_t timeout_ms = 0;
+  double replacements = 0;  // percent of the services in a minute
 };
 
 // What plain TCP does with one round's workload. It sets the loads and bounds of every path in that round.
@@ -69,14 +77,21 @@ struct Case {
 };
 using Cases = std::vector<Case>;
 
+// Options and their values, which stand in for the usual defaults.
+using Defaults = std::vector<std::pair<const char*, const char*>>;
+
 struct Scenario {
   const char* name;
   const char* description;
   std::function<Cases(const Settings&)> cases;
+  Defaults defaults{};
 };
 
 std::vector<Scenario> mesh_scenarios();
 std::vector<Scenario> mesh_event_scenarios();
+std::vector<Scenario> dense_scenarios();
+std::vector<Scenario> fault_scenarios();
+std::vector<Scenario> runtime_scenarios();
 std::vector<Scenario> socket_scenarios();
 std::vector<Scenario> server_scenarios();
 std::vector<Scenario> awkward_scenarios();

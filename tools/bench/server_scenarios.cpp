@@ -160,10 +160,11 @@ Workload start_chain(const Rig& rig, uint64_t seed) {
   constexpr lab::Vm kGo{4};
   constexpr lab::Vm kRedis{5};
   constexpr lab::Vm kPostgres{6};
-  const auto endpoint = [](lab::Vm vm) { return fmt::format("{}:{}", vm.ipv4(), kServerPort); };
   Processes servers = all_of(serve_redis(rig, kRedis), serve_postgres(rig, kPostgres));
-  const Words stores{write_site(rig, seed, web_options()), endpoint(kRedis), endpoint(kPostgres)};
-  servers.push_back(rig.serve(kGo, kServerPort, gopher(rig, "catalogue", kGo, "catalogue.go") + stores));
+  const Words stores{write_site(rig, seed, web_options()), endpoint(kRedis.ipv4()),
+                     endpoint(kPostgres.ipv4())};
+  servers.push_back(
+      rig.serve(kGo, kServerPort, gopher(rig, "catalogue", endpoint(kGo.ipv4()), "catalogue.go") + stores));
   servers.push_back(rig.serve(
       kNode, kServerPort,
       {"node", base::installed_part("relay.js"), kNode.ipv4(), kGo.ipv4(), std::to_string(kServerPort)}));

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <bpf/libbpf.h>
+#include <sockmap.skel.h>
 
 #include <filesystem>
-#include <memory>
 #include <string>
+
+#include "base/skeleton.hpp"
 
 namespace nearwire::bench {
 
@@ -17,8 +18,7 @@ class Sockmap {
   void add_vm(const std::string& address, uint32_t host);
 
  private:
-  std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object_;
-  std::unique_ptr<bpf_link, decltype(&bpf_link__destroy)> link_;
+  base::Skeleton<sockmap_bpf> programs_;
 };
 
 }  // namespace nearwire::bench

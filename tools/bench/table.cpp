@@ -15,9 +15,16 @@ using Json = nlohmann::ordered_json;
 using Values = std::vector<double>;
 
 // These get a line of ratios to TCP. The first also gets one for each rival.
-constexpr std::array kComparedFigures{
-    "requests_per_cpu_second", "requests_per_second",   "gb_per_cpu_second", "p50_us", "p99_us",
-    "median_turns_p99_us",     "batch_units_per_second"};
+constexpr std::array kComparedFigures{"requests_per_cpu_second",
+                                      "requests_per_second",
+                                      "gb_per_cpu_second",
+                                      "p50_us",
+                                      "p99_us",
+                                      "median_turns_p99_us",
+                                      "cold_requests_per_cpu_second",
+                                      "cold_p99_us",
+                                      "batch_units_per_second",
+                                      "drain_ms"};
 
 bool is_rival(const std::string& path) {
   const bool is_variant = std::ranges::count(known_paths(), path, &Path::name) == 0;

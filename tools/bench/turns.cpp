@@ -9,6 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
+#include "base/passing.hpp"
 
 namespace nearwire::bench {
 namespace {
@@ -26,7 +27,9 @@ void tell(int socket, const Json& message) {
 
 Json hear(int socket) {
   std::string text(1 << 17, 0);
-  const ssize_t size = base::check(recv(socket, text.data(), text.size(), 0), "waiting for a turn");
+  std::vector<base::Descriptor> none;
+  const ssize_t size = base::check(
+      base::receive_message(socket, std::as_writable_bytes(std::span(text)), none), "waiting for a turn");
   if (size == 0) base::fail("a process that was taking turns has ended");
   return Json::parse(text.begin(), text.begin() + size);
 }

@@ -1,8 +1,6 @@
 #include "bench/workload.hpp"
 
 #include "base/error.hpp"
-#include "base/files.hpp"
-#include "base/paths.hpp"
 #include "bench/turns.hpp"
 
 namespace nearwire::bench {
@@ -13,16 +11,24 @@ constexpr Seconds kBetweenReports{0.02};
 
 }  // namespace
 
-Workload::Workload(const Rig& rig, Processes servers, Processes clients, Sharing sharing)
-    : rig_(rig), servers_(std::move(servers)), clients_(std::move(clients)), sharing_(sharing) {
-  for (const auto& client : clients_) client->read_line(kPatience);
+Workload::Workload(const Rig& rig, Processes servers, Processes clients, Sharing sharing, bool retrying)
+    : rig_(rig),
+      servers_(std::move(servers)),
+      clients_(std::move(clients)),
+      sharing_(sharing),
+      retrying_(retrying) {
+  for (const auto& client : clients_) read_line(*client);
+}
+
+void Workload::add_servers(Processes servers) {
+  std::ranges::move(servers, std::back_inserter(servers_));
 }
 
 void Workload::set_load(const larkspur::Load& load) {
   load_ = load;
   for (size_t index = 0; index < clients_.size(); ++index) {
-    clients_[index]->write_line(
-        control_line(sharing_ == Sharing::kEvenly ? load.part(index, clients_.size()) : load));
+    write_line(*clients_[index],
+               control_line(sharing_ == Sharing::kEvenly ? load.part(index, clients_.size()) : load));
   }
 }
 
@@ -59,6 +65,12 @@ Figures Workload::measure(const std::function<void()>& meanwhile) {
   if (servers_.size() == 1) figures["server_cores"] = meter.first_vm_cores();
   figures.update(memory_figures(rig_));
   return figures;
+}
+
+Figures Workload::measure_without_agents(const std::function<void()>& meanwhile) {
+  Meter meter(rig_, false);
+  const larkspur::Report report = watch(meter, meanwhile);
+  return meter.figures(report);
 }
 
 // One turn's stall would decide the tail of them all, so the median of the turns' tails is given too.
@@ -114,53 +126,49 @@ larkspur::Report Workload::watch(Meter& meter, const std::function<void()>& mean
 
 void Workload::finish() {
   drain();
+  // A retry hides from the clients what a server has found.
+  for (const auto& server : servers_) {
+    if (retrying_ && server->errors().find(": wrong ") != std::string::npos)
+      server->fail("got a wrong message");
+  }
   for (const auto& client : clients_) client->close_input();
   for (const auto& client : clients_) client->finish(kPatience);
 }
 
 void Workload::ask_for_reports() {
-  for (const auto& client : clients_) client->write_line("report");
+  for (const auto& client : clients_) write_line(*client, "report");
+}
+
+// A client that fails may only have lost a server that found the fault.
+void Workload::write_line(Process& client, const std::string& line) try {
+  client.write_line(line);
+} catch (const std::exception& error) {
+  base::fail("{}\n{}", error.what(), complaints());
+}
+
+std::string Workload::read_line(Process& client) try {
+  return client.read_line(kPatience);
+} catch (const std::exception& error) {
+  base::fail("{}\n{}", error.what(), complaints());
+}
+
+std::string Workload::complaints() const {
+  std::string text;
+  for (const Processes* side : {&clients_, &servers_}) {
+    for (const auto& process : *side) text += process->errors().substr(0, 200);
+  }
+  return text;
 }
 
 larkspur::Report Workload::read_reports() {
   larkspur::Report total;
-  for (const auto& client : clients_) total += nlohmann::json::parse(client->read_line(kPatience));
-  if (total.wrong + total.errors + total.failed_calls > 0) {
-    std::string details;
-    for (const auto& client : clients_) details += client->errors().substr(0, 200);
+  for (const auto& client : clients_) total += nlohmann::json::parse(read_line(*client));
+  if (total.wrong + (retrying_ ? 0 : total.errors + total.failed_calls) > 0) {
     base::fail("there were {} wrong messages, {} connection errors and {} lost calls:\n{}", total.wrong,
-               total.errors, total.failed_calls, details);
+               total.errors, total.failed_calls, complaints());
   }
   verified_bytes_ += total.bytes;
   return total;
-}
-
-Workload start_larkspur(const Rig& rig, const larkspur::Shape& shape) {
-  std::string topology;
-  for (const lab::Vm vm : rig.lab().vms()) {
-    topology += fmt::format("{} {}\n", vm.ipv4(), rig.lab().host_of(vm).name());
-  }
-  const std::string file = rig.folder() / "topology";
-  base::replace_file(file, topology);
-
-  const Words program = rig.uses(Carrier::kQueues)
-                            ? Words{base::installed_part("floor-larkspur"), rig.queue_memory()}
-                            : Words{base::installed_part("larkspur")};
-  const auto mix =
-      std::ranges::find(larkspur::kMixNames, shape.mix, [](auto& named) { return named.second; });
-  const Words options{"--control",
-                      "--topology=" + file,
-                      "--mix=" + mix->first,
-                      fmt::format("--seed={}", shape.seed),
-                      fmt::format("--connections={}", shape.connections),
-                      fmt::format("--local-share={}", shape.local_share),
-                      fmt::format("--tail-share={}", shape.tail_share),
-                      fmt::format("--work-us={}", shape.work_us)};
-  Processes services;
-  for (const lab::Vm vm : rig.lab().vms()) {
-    services.push_back(rig.start(vm, program + options + Words{fmt::format("--index={}", vm.number)}));
-  }
-  return {rig, {}, std::move(services), Workload::Sharing::kTheyDivideIt};
 }
 
 }  // namespace nearwire::bench

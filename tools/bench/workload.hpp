@@ -4,7 +4,6 @@
 
 #include "bench/meter.hpp"
 #include "larkspur/control.hpp"
-#include "larkspur/plan.hpp"
 
 namespace nearwire::bench {
 
@@ -18,9 +17,12 @@ class Workload {
     kEvenly,        // each is told an even part
   };
 
-  // The clients take Larkspur's control lines. Returns when each has said that it is ready.
-  Workload(const Rig& rig, Processes servers, Processes clients, Sharing sharing = Sharing::kEvenly);
+  // The clients take Larkspur's control lines. Returns when each has said that it is ready. If they are
+  // `retrying`, a lost call is no exception.
+  Workload(const Rig& rig, Processes servers, Processes clients, Sharing sharing = Sharing::kEvenly,
+           bool retrying = false);
 
+  void add_servers(Processes servers);
   void set_load(const larkspur::Load& load);
   // Stops the load, and returns when every request has been answered, with the counts since the last
   // measurement.
@@ -31,6 +33,8 @@ class Workload {
   // the place of a pause.
   Figures measure(Seconds time);
   Figures measure(const std::function<void()>& meanwhile);
+  // Only the figures that need no word with the agents.
+  Figures measure_without_agents(const std::function<void()>& meanwhile);
   // The same in so many parts, with the load stopped while other paths have their turns (turns.hpp).
   Figures measure_in_turns(Seconds time, int turns);
   // Measures the next stretch and stops the load. Requests that are answered later count in the latencies.
@@ -45,16 +49,17 @@ class Workload {
   larkspur::Report watch(Meter& meter, const std::function<void()>& meanwhile);
   void ask_for_reports();
   larkspur::Report read_reports();
+  void write_line(Process& client, const std::string& line);
+  std::string read_line(Process& client);
+  std::string complaints() const;
 
   const Rig& rig_;
   Processes servers_;
   Processes clients_;
   Sharing sharing_;
+  bool retrying_;
   larkspur::Load load_;
   uint64_t verified_bytes_ = 0;
 };
-
-// Larkspur in every VM of a rig. Returns when every connection is made.
-Workload start_larkspur(const Rig& rig, const larkspur::Shape& shape);
 
 }  // namespace nearwire::bench

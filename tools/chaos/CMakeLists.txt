@@ -20,6 +20,6 @@ set_target_properties(chaos-stream chaos-check PROPERTIES RUNTIME_OUTPUT_DIRECTO
 install(TARGETS chaos-stream chaos-check DESTINATION lib/nearwire)
 
 add_library(nearwire_chaos STATIC census.cpp confinement.cpp havoc.cpp havoc_hosts.cpp havoc_surroundings.cpp
-                                  run.cpp stalls.cpp workload.cpp workload_larkspur.cpp)
+                                  process_ids.cpp run.cpp stalls.cpp workload.cpp workload_larkspur.cpp)
 target_link_libraries(nearwire_chaos PUBLIC nearwire_chaos_record nearwire_lab nearwire_sockets)
 target_link_libraries(nearwire_lab_parts INTERFACE nearwire_chaos)

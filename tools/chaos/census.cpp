@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <mutex>
 
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "control/client.hpp"
 #include "lab/agents.hpp"
+#include "lab/wait.hpp"
 #include "protocol/channel/layout.hpp"
 #include "sockets/diag.hpp"
 
@@ -100,13 +102,15 @@ void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineW
 }
 
 void AgentWatch::sample() {
-  for (const lab::Host host : lab_.hosts()) {
+  std::mutex mutex;
+  lab::for_each_at_once(lab_.hosts(), [&](lab::Host host) {
     nlohmann::json status;
     try {
-      status = control::Client(lab_.agent_folder(host), 100ms).status();
+      status = control::Client(lab_.agent_folder(host), 1s).status();
     } catch (const std::exception&) {
-      continue;
+      return;
     }
+    const std::lock_guard lock(mutex);
     const MemoryUse use{status.at("totals").at("shm_memory_bytes"), status.at("budget_bytes")};
     peak_memory_ = std::max(peak_memory_, use.bytes);
     const auto share = [](MemoryUse each) {
@@ -119,7 +123,7 @@ void AgentWatch::sample() {
                      {"bytes", status.at("granted_bytes")},
                      {"budget", status.at("budget_bytes")}}}});
     workers_[host.number].insert(status.at("worker_pid").get<pid_t>());
-  }
+  });
 }
 
 }  // namespace nearwire::chaos

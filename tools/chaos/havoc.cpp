@@ -170,7 +170,9 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   guard.unlock();
 
   report_missing_programs(state);
-  const lab::MigrationOptions options = draw_migration(dice, long_pause, end_ - now());
+  lab::MigrationOptions options = draw_migration(dice, long_pause, end_ - now());
+  options.criu = settings_.criu;
+  options.freeze_first &= !options.criu;
   Fault fault{long_pause ? FaultKind::kPause : FaultKind::kMigration, {now()}, {address_of(state.vm)}};
   fault.note =
       fmt::format("{} to {}, blackout {} ms, events {} ms late{}", from.host.name(), to.host.name(),
@@ -199,14 +201,23 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
     timeline_.add(Fault{FaultKind::kLateAnnouncement, untold, fault.addresses});
   timeline_.add(fault);
   timeline_.place(address_of(state.vm), lab_.host_of(state.vm).number);
+  bool is_lost = false;  // the lab has crashed it, since it could not be restored
+  bool was_hit = false;
   update([&] {
-    const bool crashed = state.dead || lab_.record(state.vm).state == lab::State::kCrashed ||
-                         from.crashes + to.crashes != crashes;
-    if (!failure.empty() && !crashed) timeline_.trouble(failure);
+    const bool has_crashed = lab_.record(state.vm).state == lab::State::kCrashed;
+    was_hit = state.dead || (has_crashed && state.endangered != 0) || from.crashes + to.crashes != crashes;
+    if (!failure.empty() && !was_hit) timeline_.trouble(failure);
+    is_lost = has_crashed && !state.dead && state.endangered == 0;
+    state.dead |= is_lost;
     state.host = lab_.host_of(state.vm);
     state.use = VmState::Use::kFree;
     visit(-1);
   });
+  // A slow machine has more moves under way when a host crashes, and must still make as many.
+  if (!failure.empty() && was_hit && !is_lost && !long_pause) return migrate(dice, false);
+  if (!is_lost) return;
+  timeline_.add(Fault{FaultKind::kVmCrash, fault.during, fault.addresses, fault.during.end});
+  revive(state);
 }
 
 Havoc::VmState& Havoc::hold_vm(Dice& dice) {

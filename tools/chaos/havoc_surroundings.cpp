@@ -163,6 +163,7 @@ void Havoc::fill_disk(Dice& dice) {
   const std::lock_guard one_at_a_time(full_disk_);
   disturb(FaultKind::kFullDisk, {}, "", [&] {
     lab::set_disk_full(lab_, true);
+    attempt([&] { kill_agent(dice); });  // only one that starts writes to that disk
     wait_a_while(dice);
     lab::set_disk_full(lab_, false);
   });

@@ -40,8 +40,8 @@ struct Limits {
   static constexpr double kLeastBulkShare = 0.5;
 
   Time clock_error = 0;  // between the machines that made the record
-  // Of the run's bytes, and of the co-resident bytes of each style of program and each third of the run. With
-  // 0, the use of rings is not judged.
+  // Of the run's bytes, and of the co-resident bytes of each style of program and each third of the run. A
+  // small group's count only while no fault kept them off rings. With 0, the use of rings is not judged.
   double least_ring_share = 0.05;
   // Of an end's bulk, that is not judged. A writer never waits for a pool to grow, so its first bursts can
   // spill.

@@ -274,7 +274,11 @@ void EndJudge::check_stall(Interval stall) {
   const bool awaits_crash = whole_wait.begin != 0 && whole_wait.begin < stall.end;
   const Time patience =
       Limits::kHang + (awaits_crash || (has_keepalive && may_miss_a_reset) ? kTwoKeepalives : 0);
-  const auto disturbs = [&](const Fault* fault) { return drops_packets(*fault); };
+  // A move that a crash has broken off does not say for how long it paused its VM.
+  const auto disturbs = [&](const Fault* fault) {
+    return drops_packets(*fault) ||
+           (fault->kind == FaultKind::kBrokenMigration && fault->during.length() > Limits::kHang);
+  };
   Time excused = stall.begin;
   // A disturbance shortly before may have left TCP's timeout long.
   for (const Fault* fault : evidence_.faults_around(end_, {stall.begin - Limits::kRecovery, stall.end})) {

@@ -20,6 +20,8 @@ constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
 // One VM may have no more than it leaves free, so from here on a channel can be refused room.
 constexpr double kSpentBudget = 0.5;
+// Less may all be one stream's, which a single fault can keep off rings.
+constexpr double kBeyondExcuse = 128 * kMiB;
 
 // A time for which a VM, or two, ran on one host.
 struct Stay {
@@ -37,13 +39,17 @@ struct Bytes {
   double all = 0;
   double ring = 0;
   double together = 0;  // while the two VMs were on one host
-  double due = 0;       // in bulk, with nothing in the record to keep it off rings
+  double open = 0;      // of those, with nothing in the record to keep them off rings
+  double open_on_rings = 0;
+  double due = 0;  // of those, in bulk
   double due_on_rings = 0;
 
   Bytes& operator+=(const Bytes& more) {
     all += more.all;
     ring += more.ring;
     together += more.together;
+    open += more.open;
+    open_on_rings += more.open_on_rings;
     due += more.due;
     due_on_rings += more.due_on_rings;
     return *this;
@@ -139,15 +145,16 @@ Bytes bytes_of(const Evidence& evidence, const Witness& witness) {
   const End& end = *witness.end;
   Bytes bytes{.all = static_cast<double>(end.received.bytes)};
   bytes.ring = std::max(0.0, bytes.all - static_cast<double>(end.kernel_received));
-  const double share = share_due(witness);
   const std::vector<Slice> slices = slices_of(end);
   for (const Stay& stay : stays_together(evidence, end)) {
     for (const Slice& slice : slices) {
       bytes.together += slice.bytes * share_within(slice.during, stay.during);
-      if (share > 0 && rings_were_open(evidence, end, stay, slice.during)) bytes.due += share * slice.bytes;
+      if (rings_were_open(evidence, end, stay, slice.during)) bytes.open += slice.bytes;
     }
   }
   bytes.together = std::max(bytes.together, bytes.ring);
+  bytes.open_on_rings = std::min(bytes.open, bytes.ring);
+  bytes.due = share_due(witness) * bytes.open;
   bytes.due_on_rings = std::min(bytes.due, bytes.ring);
   return bytes;
 }
@@ -209,9 +216,12 @@ void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& ver
   for (const auto& [name, bytes] : groups) {
     verdict.figures["ring_share." + name] = share_of(bytes.ring, bytes.all);
     verdict.figures["co_resident_ring_share." + name] = share_of(bytes.ring, bytes.together);
-    // A few brief connections, which stay on TCP, may be all that a group had.
-    if (bytes.together >= kMiB)
+    if (bytes.together >= (name == "all" ? kMiB : kBeyondExcuse))
       judge.judge_share(name, share_of(bytes.ring, bytes.together), "the bytes between co-resident VMs");
+    // A few brief connections, which stay on TCP, may be all that a group had.
+    if (bytes.open >= kMiB)
+      judge.judge_share(name, share_of(bytes.open_on_rings, bytes.open),
+                        "the bytes that no fault kept off them");
     judge.judge_bulk(name, bytes, "");
   }
   const Bytes& all = groups["all"];

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "chaos/census.hpp"
 #include "chaos/havoc.hpp"
+#include "chaos/process_ids.hpp"
 #include "control/client.hpp"
 #include "lab/agents.hpp"
 #include "lab/build.hpp"
@@ -38,6 +39,20 @@ Figures settle(const Figures& start, const Count& count) {
     figures = count();
     return std::ranges::all_of(figures,
                                [&](const auto& entry) { return entry.second <= start.at(entry.first); });
+  });
+  return figures;
+}
+
+// An agent opens some of a VM's descriptors after it has confirmed the VM.
+Figures count_agents_at_rest(const lab::Lab& lab) {
+  constexpr int kLooksAlike = 4;
+  Figures figures;
+  int alike = 0;
+  lab::wait_until(kSettlePatience, [&] {
+    std::this_thread::sleep_for(250ms);
+    const Figures before = std::exchange(figures, count_agents(lab));
+    alike = figures == before ? alike + 1 : 0;
+    return alike == kLooksAlike;
   });
   return figures;
 }
@@ -99,7 +114,7 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   }
   TimelineWriter timeline(settings.folder /
                           fmt::format("machine{}{}", lab.plan().machine, kTimelineExtension));
-  Figures start = count_agents(lab);
+  Figures start = count_agents_at_rest(lab);
   start.merge(count_programs({}));
   timeline.add({{"census", "start"}, {"figures", start}});
 
@@ -141,6 +156,7 @@ void run(const Settings& settings) {
   create_directories(settings.folder);
   if (!is_empty(settings.folder))
     base::fail("{} is not empty: name a new folder for the record", settings.folder.string());
+  if (settings.criu && !settings.existing_lab) continue_with_own_process_ids();
   for (const int number : {SIGINT, SIGTERM}) {
     if (std::signal(number, [](int) { interrupted = true; }) == SIG_ERR)
       base::fail_errno("cannot handle signals");

@@ -20,6 +20,7 @@ struct Settings {
   int vms = 8;                        // on each host
   std::optional<int64_t> budget_mib;  // of each host; without it, tight and ample ones take turns
   bool plain = false;                 // run every program without Nearwire, as a control
+  bool criu = false;                  // migrate by it
 
   int programs = 2;  // stream programs in each VM
   int calls = 3;     // that each keeps going

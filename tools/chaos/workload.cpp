@@ -31,13 +31,6 @@ int fleet_vms(const lab::Plan& plan) {
   return plan.fleet_hosts() * plan.vms;
 }
 
-pid_t parent_of(pid_t process) {
-  constexpr std::string_view kField = "\nPPid:";
-  const std::string status = lab::read_proc(process, "status");
-  const size_t field = status.find(kField);
-  return field == std::string::npos ? 0 : std::stoi(status.substr(field + kField.size()));
-}
-
 }  // namespace
 
 Workload::Workload(const lab::Lab& lab, const Settings& settings, TimelineWriter& timeline)
@@ -133,7 +126,7 @@ void Workload::start_stream(lab::Vm vm, int program) {
 pid_t Workload::find(lab::Vm vm, const std::string& word) const {
   const auto processes = lab::Cgroup(lab_.cgroup(vm.name())).processes();
   for (const pid_t process : processes) {
-    if (std::ranges::count(processes, parent_of(process)) != 0) continue;
+    if (std::ranges::count(processes, lab::parent_of(process)) != 0) continue;
     std::ifstream words(fmt::format("/proc/{}/cmdline", process));
     for (std::string next; std::getline(words, next, '\0');) {
       if (next == word) return process;

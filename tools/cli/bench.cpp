@@ -18,8 +18,13 @@ struct Arguments {
 
 std::string footer() {
   std::string text = "Scenarios:\n";
-  for (const auto& each : bench::scenarios())
-    text += fmt::format("  {:<13}{}\n", each.name, each.description);
+  for (const auto& each : bench::scenarios()) {
+    text += fmt::format("  {:<16}{}\n", each.name, each.description);
+    if (each.defaults.empty()) continue;
+    text += fmt::format("  {:<16}  by default with", "");
+    for (const auto& [option, value] : each.defaults) text += fmt::format(" {}={}", option, value);
+    text += '\n';
+  }
   return text +
          R"(
 Paths:
@@ -58,6 +63,18 @@ void define_larkspur(CLI::App& command, bench::Settings& settings) {
   add("--work-us", settings.work_us, "Microseconds of computing for each call")
       ->check(CLI::Range(0, 100'000));
   add("--migrations", settings.migrations, "Migrations a minute")->check(CLI::Range(0.0, 6000.0));
+  add("--workers", settings.workers, "Processes of each service but the gateways")->check(CLI::Range(1, 256));
+  add("--lifetime", settings.lifetime, "Mean seconds after which a connection is replaced; 0: never")
+      ->check(CLI::Range(0.0, 1e6));
+  add("--shift", settings.shift, "Seconds after which a caller's favourite service changes; 0: never")
+      ->check(CLI::Range(0.0, 1e6));
+  add("--timeout-ms", settings.timeout_ms,
+      "Clients make a request again if it fails or takes so long, three times in all; with 0 a lost call "
+      "ends the benchmark")
+      ->check(CLI::Range(0, 1'000'000));
+  add("--replacements", settings.replacements,
+      "In the dense scenarios: percent of the services that a deploy replaces in a minute")
+      ->check(CLI::Range(0.0, 1e5));
 }
 
 std::string row_text(const nlohmann::ordered_json& row) {
@@ -70,13 +87,22 @@ std::string row_text(const nlohmann::ordered_json& row) {
 // Shortens whatever the user has not set.
 void hurry(const CLI::App& command, bench::Settings& settings) {
   if (command.count("--rounds") == 0) settings.rounds = 1;
-  if (command.count("--warmup") == 0) settings.warmup = 2;
+  if (command.count("--warmup") == 0) settings.warmup *= 2.0 / 3;
   if (command.count("--settle") == 0) settings.settle = 0.5;
-  if (!settings.seconds) settings.seconds = 2;
+  if (command.count("--seconds") == 0) settings.seconds = 2;
   if (settings.loads.empty() && settings.scenario == "load") settings.loads = {40};
 }
 
-void run(const CLI::App& command, Arguments& given) {
+void take_scenarios_defaults(CLI::App& command, const std::string& name) {
+  for (const auto& each : bench::scenarios()) {
+    for (const auto& [option, value] : each.defaults) {
+      if (each.name == name && command.count(option) == 0) command.get_option(option)->default_val(value);
+    }
+  }
+}
+
+void run(CLI::App& command, Arguments& given) {
+  take_scenarios_defaults(command, given.settings.scenario);
   if (given.quick) hurry(command, given.settings);
   const auto results = bench::run(given.settings, [&](const auto& row) {
     (given.json ? std::cerr : std::cout) << row_text(row) << std::endl;
@@ -106,6 +132,14 @@ const Command command([](CLI::App& nearwire) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::Range(0.1, 2000.0));
+  bench
+      .add_option("--tcp-peak", settings.tcp_peak,
+                  "Take this for TCP's peak in requests a second on each host, and do not measure it")
+      ->check(CLI::Range(1.0, 1e8));
+  bench
+      .add_option("--quota", settings.quota,
+                  "Cores that each service of a runtime's mesh may use; 0: any. By default both 0 and 0.5")
+      ->check(CLI::Range(0.01, 1024.0) | CLI::Range(0.0, 0.0));
   bench.add_option("--homes", settings.homes, "How many cores are homes, on the paths that have them")
       ->check(CLI::Range(1, 1024));
   bench.add_option("--observe", settings.observe,
@@ -113,7 +147,9 @@ const Command command([](CLI::App& nearwire) {
                    "$BENCH_PATH names the path");
   bench.add_option("--cores", settings.cores, "For each host; 8 in most scenarios")
       ->check(CLI::Range(1, 1024));
-  bench.add_option("--warmup", settings.warmup, "Seconds at peak before measuring")
+  bench.add_flag("--cold", settings.cold,
+                 "Warm up at the first load and not at peak, and also measure the third second of that");
+  bench.add_option("--warmup", settings.warmup, "Seconds of warm-up, at peak unless --cold")
       ->check(CLI::Range(0.0, 3600.0));
   bench.add_option("--warmup-requests", settings.warmup_requests,
                    "The warm-up also lasts until so many requests are answered");

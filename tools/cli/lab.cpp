@@ -153,6 +153,8 @@ void add_migration_options(CLI::App& command, Arguments& given) {
       ->check(up_to_an_hour);
   command.add_flag("--freeze-first", given.migration.freeze_first,
                    "Freeze the VM before its channels are sealed");
+  command.add_flag("--criu", given.migration.criu, "Have CRIU dump and restore the VM's programs")
+      ->excludes("--freeze-first");
   command
       .add_option("--delay-events-ms", given.migration.delay_events_ms,
                   "Tell the agents of the arrival this late")

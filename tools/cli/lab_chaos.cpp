@@ -90,6 +90,7 @@ const Command command([](CLI::App& nearwire) {
       .add_option("--linger", settings.linger_seconds,
                   "Seconds for which programs go on answering other machines")
       ->check(CLI::Range(0.0, 3600.0));
+  chaos.add_flag("--criu", settings.criu, "Migrate by CRIU");
   define_workload(chaos, settings);
   for (auto& [kind, rate] : settings.per_minute) {
     chaos.add_option(fmt::format("--{}-rate", name_of(kind)), rate)

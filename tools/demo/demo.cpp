@@ -6,6 +6,7 @@
 #include <random>
 
 #include "bench/programs.hpp"
+#include "bench/shop.hpp"
 #include "bench/table.hpp"
 #include "lab/migration.hpp"
 

@@ -7,8 +7,8 @@ target_link_libraries(nearwire_lab PUBLIC nearwire_control PRIVATE PkgConfig::la
 target_link_libraries(nearwire_lab_parts INTERFACE nearwire_lab)
 
 add_executable(lab-hypervisor
-  hypervisor/batch.S hypervisor/copy.cpp hypervisor/main.cpp hypervisor/move.cpp hypervisor/parting.cpp
-  hypervisor/remap.cpp hypervisor/tracer.cpp)
+  hypervisor/batch.S hypervisor/checkpoint.cpp hypervisor/copy.cpp hypervisor/main.cpp hypervisor/move.cpp
+  hypervisor/parting.cpp hypervisor/remap.cpp hypervisor/tracer.cpp)
 target_link_libraries(lab-hypervisor PRIVATE nearwire_lab)
 set_target_properties(lab-hypervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 install(TARGETS lab-hypervisor DESTINATION lib/nearwire)

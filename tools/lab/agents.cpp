@@ -1,9 +1,9 @@
 #include "lab/agents.hpp"
+#include "control/places.hpp"
 
 #include <fcntl.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -48,17 +48,14 @@ control::VmSpec spec_of(const Lab& lab, Vm vm, uint64_t incarnation) {
   return {vm.name(), lab.netns(vm.name()), {vm.ipv4(), vm.ipv6()}, {}, incarnation, anchor[0]};
 }
 
-// 0 if the process has ended.
-pid_t parent_of(pid_t process) {
-  const std::string stat = read_proc(process, "stat");
-  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-  char state = 0;
-  pid_t parent = 0;
-  fields >> state >> parent;
-  return parent;
-}
-
 }  // namespace
+
+void remove_agents_state(const std::filesystem::path& state_folder) {
+  std::error_code no_link;
+  const std::filesystem::path store = read_symlink(state_folder / "live", no_link);
+  if (store.parent_path() == control::kStoresFolder) remove_all(store);
+  remove_all(state_folder);
+}
 
 void start_agent(const Lab& lab, Host host) {
   // Made anew: on some kernels a process born into a cgroup that was once killed is killed too.
@@ -110,6 +107,15 @@ uint64_t Agent::add(Vm vm) const {
 
 void Agent::depart(Vm vm, Host to) const {
   tell([&](const control::Client& agent) { agent.depart(vm.name(), to.name()); });
+}
+
+// A dump spares the anchor, so that still tells of a crash, and the move needs no time limit.
+control::Checkpoint Agent::depart_for_dump(Vm vm, Host to, const std::filesystem::path& images) const {
+  control::Checkpoint saved;
+  tell([&](const control::Client& agent) {
+    saved = control::prepare_checkpoint(agent, {{"name", vm.name()}, {"to", to.name()}}, images, 0s);
+  });
+  return saved;
 }
 
 void Agent::arrive(Vm vm, uint64_t incarnation) const {

@@ -3,12 +3,16 @@
 
 #include <chrono>
 
+#include "control/checkpoint.hpp"
 #include "lab/lab.hpp"
 
 namespace nearwire::lab {
 
 // Returns when the agent answers.
 void start_agent(const Lab& lab, Host host);
+
+// Removes the state of an agent that has ended, with the store that its folder links to.
+void remove_agents_state(const std::filesystem::path& state_folder);
 
 // The process that serves the host now, and that its supervisor would replace; or 0.
 pid_t agent_pid(const Lab& lab, Host host);
@@ -22,6 +26,8 @@ class Agent {
   // Returns the VM's new incarnation.
   [[nodiscard]] uint64_t add(Vm vm) const;
   void depart(Vm vm, Host to) const;
+  [[nodiscard]] control::Checkpoint depart_for_dump(Vm vm, Host to,
+                                                    const std::filesystem::path& images) const;
   void arrive(Vm vm, uint64_t incarnation) const;
   // After `depart`: it now runs elsewhere.
   void remove(Vm vm) const;

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "lab/agents.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/lifecycle.hpp"
 #include "lab/limits.hpp"
@@ -60,10 +61,12 @@ void demolish(const Site& site) {
     network::remove_tunnel(site);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a half-built fabric has none
   }
+  std::error_code error;
+  for (const auto& host : std::filesystem::directory_iterator(site.folder() / "hosts", error))
+    remove_agents_state(host);
   // Only a rigged lab has both mounts, and a half-built one may have neither.
   for (const char* part : {"netns", "hosts"}) umount2((site.folder() / part).c_str(), MNT_DETACH);
   // A command that began before may still add a lock file.
-  std::error_code error;
   if (!wait_until(std::chrono::seconds(5), [&] { return remove_all(site.folder(), error), !error; })) {
     base::fail("removing {}: {}", site.folder().string(), error.message());
   }

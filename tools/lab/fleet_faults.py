@@ -25,8 +25,7 @@ from fleet_lab import TARGET_RATE, add_options, joined_lab, wait_until
 
 Line = dict[str, Any]
 
-HOSTS, VMS = 2, 20  # of a machine, so that VMs can migrate
-LAB_UP, LINGER = 20, 20  # seconds
+LINGER = 20  # seconds
 MILLISECOND = 10**6
 PING_INTERVAL = 50 * MILLISECOND
 LEAST_GAP = 500 * MILLISECOND
@@ -103,27 +102,29 @@ class Links(threading.Thread):
 def run(given: argparse.Namespace) -> None:
     given.folder.mkdir(parents=True)
     rates = dict.fromkeys(FAULT_RATES, 0) if given.machine in given.doomed else FAULT_RATES
-    with joined_lab(given, len(given.machines), HOSTS, VMS) as lab:
+    with joined_lab(given, len(given.machines), given.hosts, given.vms) as lab:
         links = Links(given.machines, given.machine)
         links.start()
-        wait_until(given.start + LAB_UP)
+        wait_until(given.start + given.lab_up)
         chaos = subprocess.Popen([
             lab.command, "lab", "chaos", "--existing-lab", "--no-check", f"--linger={LINGER}",
             f"--seed={given.start}", f"--seconds={given.seconds}", f"--record={given.folder / 'record'}",
-            "--programs=1", "--calls=2", f"--pace={given.pace}", f"--larkspur-connections={12000 // HOSTS}",
-            f"--larkspur-rate={given.rate / HOSTS}", f"--larkspur-local-share={given.local_share}",
+            "--programs=1", "--calls=2", f"--pace={given.pace}",
+            f"--larkspur-connections={12000 // given.hosts}", f"--larkspur-rate={given.rate / given.hosts}",
+            f"--larkspur-local-share={given.local_share}",
             *(f"--{fault}-rate={rate}" for fault, rate in rates.items())])
         # The lab has no ARP to fail, so a connect to a destroyed machine would take two minutes to.
         for moment in (0, given.seconds + 10):
-            time.sleep(max(0, given.start + LAB_UP + moment - time.time()))
+            time.sleep(max(0, given.start + given.lab_up + moment - time.time()))
             lab.set_tcp("syn_retries", "2")
         chaos.wait()
         fleet = [vm["address"] for vm in lab.listed["fleet"]]
+        share = given.hosts * given.vms
         (given.folder / "links.json").write_text(json.dumps({
             "machine": given.machine, "gaps": links.gaps, "stalls": links.stalls,
             "last_answered": links.last_answered,
             "clock_error_ms": max(error + trip // 2 + 1 for trip, error in links.clocks.values()),
-            "addresses": [fleet[first:][:HOSTS * VMS] for first in range(0, len(fleet), HOSTS * VMS)]}))
+            "addresses": [fleet[first:][:share] for first in range(0, len(fleet), share)]}))
     raise SystemExit(chaos.returncode)
 
 
@@ -159,9 +160,12 @@ def timeline(given: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    runner = commands.add_parser("run", help=f"run this machine's share, from {LAB_UP} s after --start")
+    runner = commands.add_parser("run", help="run this machine's share")
     add_options(runner)
     runner.add_argument("--folder", type=Path, required=True, help="a new one, for the record")
+    runner.add_argument("--hosts", type=int, default=2, help="on each machine; VMs migrate between them")
+    runner.add_argument("--vms", type=int, default=20, help="on each host")
+    runner.add_argument("--lab-up", type=float, default=20, help="seconds from --start until the load begins")
     runner.add_argument("--seconds", type=float, default=60, help="for which faults go on")
     runner.add_argument("--rate", type=float, default=TARGET_RATE, help="requests a second, a machine")
     runner.add_argument("--pace", type=float, default=5, help="of the stream programs")

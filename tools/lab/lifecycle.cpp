@@ -93,7 +93,7 @@ void start(const Lab& lab, Vm vm, std::optional<Host> where) {
 void start(const Lab& lab, Host host) {
   const Lock turn = lab.take_turn(host.name());
   if (lab.record(host).state == State::kRunning) base::fail("{} is already running", host.name());
-  remove_all(lab.agent_folder(host));
+  remove_agents_state(lab.agent_folder(host));
   network::add_host(lab, host);
   start_agent(lab, host);
   const Lock lock = lab.lock(host);
@@ -133,10 +133,10 @@ void stop(const Lab& lab, Host host) {
   }
   const Cgroup agent(lab.cgroup(host.name()));
   agent.thaw();
-  agent.signal(SIGTERM);
+  agent.signal(SIGINT);
   if (!agent.wait_until_empty(2s)) agent.kill();
   network::remove_host(lab, host);
-  remove_all(lab.agent_folder(host));
+  remove_agents_state(lab.agent_folder(host));
 }
 
 Crash crash(const Lab& lab, Vm vm) {
@@ -190,7 +190,7 @@ Crash crash(const Lab& lab, Host host) {
       },
       kMostDestroyedAtOnce);
   network::remove_host(lab, host);
-  remove_all(lab.agent_folder(host));
+  remove_agents_state(lab.agent_folder(host));
   return done;
 }
 

@@ -8,8 +8,9 @@ struct MigrationOptions {
   int blackout_ms = 0;        // how much longer the VM stays frozen, with its link cut
   bool freeze_first = false;  // freeze before the agent seals, not after
   int delay_events_ms = 0;    // how long after the VM resumes the two agents hear of it
+  bool criu = false;          // dump and restore its programs, in place of parting their memory
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationOptions, blackout_ms, freeze_first, delay_events_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationOptions, blackout_ms, freeze_first, delay_events_ms, criu)
 
 // What was replaced by copies.
 struct Parted {
@@ -27,7 +28,7 @@ struct MigrationReport : Parted {
   double pause_ms = 0;     // from the freeze to the resumption
   double nearwire_ms = 0;  // of the pause: waiting for agents
   double freeze_ms = 0;    // of the pause: waiting for the VM's threads to stop
-  double copy_ms = 0;      // of the pause: parting memory
+  double copy_ms = 0;      // of the pause: parting memory, or the dump and restore
   double link_ms = 0;      // of the pause: moving the link
   double depart_ms = 0;    // the source agent's sealing, which is in the pause only with freeze_first
   double arrive_ms = 0;    // the target agent's registering

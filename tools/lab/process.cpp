@@ -51,6 +51,15 @@ Mapping parse_mapping(const std::string& line) {
 
 }  // namespace
 
+pid_t parent_of(pid_t process) {
+  const std::string stat = read_proc(process, "stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  char state = 0;
+  pid_t parent = 0;
+  fields >> state >> parent;
+  return parent;
+}
+
 std::vector<pid_t> threads_of(pid_t process) {
   std::vector<pid_t> threads;
   for_each_number(process, "task", [&](int, const char* name) { threads.push_back(std::stoi(name)); });

@@ -26,6 +26,8 @@ struct OpenFile {
   std::string path;
 };
 
+// 0 if the process has ended.
+pid_t parent_of(pid_t process);
 std::vector<pid_t> threads_of(pid_t process);
 // These two take a thread: once a process's first thread has ended, only the others show anything.
 std::vector<Mapping> mappings_of(pid_t thread);

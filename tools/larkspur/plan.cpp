@@ -121,4 +121,13 @@ Plan make_plan(const Topology& topology, const Shape& shape, size_t index) {
   return plan;
 }
 
+Plan workers_part(Plan plan, size_t worker, size_t workers) {
+  plan.worker = worker;
+  for (std::vector<Edge>* edges : {&plan.local, &plan.remote}) {
+    for (Edge& edge : *edges)
+      edge.connections = std::max<size_t>(1, portion(edge.connections, workers, worker));
+  }
+  return plan;
+}
+
 }  // namespace nearwire::larkspur

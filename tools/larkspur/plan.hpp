@@ -27,6 +27,7 @@ struct Vm {
 struct Topology {
   std::vector<Vm> vms;
   std::vector<std::vector<size_t>> hosts;  // each host's VMs
+  bool shared_ports = false;               // whether several processes of a VM listen
 };
 
 // One VM a line: "ADDRESS HOST [PORT]". HOST is any label; # starts a comment.
@@ -49,6 +50,10 @@ struct Shape {
   Mix mix = Mix::kHeavy;
   double tail_share = 0.01;  // in the heavy mix: of requests past 200 KB and replies past 560 KB
   int64_t work_us = 0;       // of computing, for each call that a service answers
+  size_t workers = 1;        // processes of each service. A gateway has one
+  double lifetime = 0;       // mean seconds after which a caller replaces a connection; 0: never
+  double shift = 0;          // seconds after which a caller's favourite service changes; 0: never
+  int64_t timeout_ms = 0;    // after which a gateway makes a request again; 0: never
 };
 
 struct Edge {
@@ -64,8 +69,11 @@ struct Plan {
   double local_share;
   std::vector<Edge> local;  // most popular first
   std::vector<Edge> remote;
+  size_t worker = 0;
 };
 
 Plan make_plan(const Topology& topology, const Shape& shape, size_t index);
+// What falls to one of a VM's processes.
+Plan workers_part(Plan plan, size_t worker, size_t workers);
 
 }  // namespace nearwire::larkspur

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -24,7 +25,7 @@ constexpr const char* kFooter =
     R"(Run one process for each line of the topology, all with the same options but --index.
 Each prints {{"ready":true}} once its connections are made, and a JSON report when it ends:
 after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. SIGWINCH has one printed early.
-Reports add up.
+Reports add up. With --workers, each process of a service prints its own lines, and takes no control lines.
 SIGURG stops the load for good, and prints how many requests are unanswered and whom they wait for.
 
 {}
@@ -66,6 +67,14 @@ void define_options(CLI::App& app, Options& options) {
   app.add_option("--tail-share", options.shape.tail_share,
                  "In the heavy mix: share of requests past 200 KB and replies past 560 KB")
       ->check(CLI::Range(1e-9, 0.25));
+  app.add_option("--workers", options.shape.workers, "Processes of each service; a gateway has one")
+      ->check(CLI::Range(1, 256));
+  app.add_option("--lifetime", options.shape.lifetime,
+                 "Mean seconds after which a connection is replaced; 0: never")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--shift", options.shape.shift,
+                 "Seconds after which a caller's favourite service changes; 0: never")
+      ->check(CLI::Range(0.0, 1e6));
   auto* rate = app.add_option("--rate", options.load.rate, "Open loop: requests a second on each host")
                    ->check(CLI::Range(0.0, 1e7));
   app.add_option("--ramp", options.load.ramp, "Seconds that an open loop takes to reach its rate")
@@ -77,7 +86,13 @@ void define_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--seconds", options.seconds, "Seconds of load after that; ends once its callers have")
       ->check(CLI::Range(0.0, 1e6));
-  app.add_flag("--reconnect", options.reconnect, "Replace lost connections, and only count the errors");
+  auto* reconnect =
+      app.add_flag("--reconnect", options.reconnect, "Replace lost connections, and only count the errors");
+  app.add_option("--timeout-ms", options.shape.timeout_ms,
+                 "Make a request again if it fails or takes so long, three times in all, and avoid services "
+                 "that are down")
+      ->check(CLI::Range(0, 1'000'000))
+      ->needs(reconnect);
   app.add_flag("--control", options.control, "Take control lines from a pipe on standard input");
 }
 
@@ -92,6 +107,22 @@ base::Descriptor catch_signals() {
 bool readable(int descriptor) {
   pollfd entry{descriptor, POLLIN, 0};
   return poll(&entry, 1, 0) > 0;
+}
+
+// Forks the workers, as a stock server does. Returns a worker's number in each. The parent ends with the
+// worst of their statuses, and they end with it.
+size_t fork_workers(size_t count) {
+  const pid_t parent = getpid();
+  for (size_t worker = 0; worker < count; ++worker) {
+    if (check(fork(), "fork") > 0) continue;
+    check(prctl(PR_SET_PDEATHSIG, SIGTERM), "prctl");
+    if (getppid() != parent) std::_Exit(1);
+    return worker;
+  }
+  int worst = 0;
+  for (int status = 0; wait(&status) > 0;)
+    worst = std::max(worst, WIFEXITED(status) ? WEXITSTATUS(status) : 1);
+  std::_Exit(worst);
 }
 
 // Takes one service through its run: connecting, warming up, measuring, and waiting for its callers to leave.
@@ -212,8 +243,13 @@ int run_program(int argc, char** argv, const MakeTransport& make_transport) try 
   CLI11_PARSE(app, argc, argv);
 
   std::ifstream file(options.topology);
-  const Topology topology = read_topology(file);
-  const Plan plan = make_plan(topology, options.shape, options.index);
+  Topology topology = read_topology(file);
+  Plan plan = make_plan(topology, options.shape, options.index);
+  if (options.shape.workers > 1 && plan.tier != Tier::kGateway) {
+    plan = workers_part(plan, fork_workers(options.shape.workers), options.shape.workers);
+    topology.shared_ports = true;
+    options.control = false;
+  }
   prepare_for_sockets();
   // The default slack of 50 us would be added to the latency of every request in an open loop.
   if (plan.tier == Tier::kGateway) check(prctl(PR_SET_TIMERSLACK, 1), "prctl");

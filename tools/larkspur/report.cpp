@@ -11,6 +11,7 @@ constexpr int kVersion = 1;
 constexpr auto kSums = std::to_array<std::pair<const char*, uint64_t Report::*>>({
     {"requests", &Report::requests},
     {"failed_requests", &Report::failed_requests},
+    {"retries", &Report::retries},
     {"calls", &Report::calls},
     {"local_calls", &Report::local_calls},
     {"failed_calls", &Report::failed_calls},
@@ -18,6 +19,7 @@ constexpr auto kSums = std::to_array<std::pair<const char*, uint64_t Report::*>>
     {"wrong", &Report::wrong},
     {"errors", &Report::errors},
     {"reconnects", &Report::reconnects},
+    {"retired", &Report::retired},
     {"connections", &Report::connections},
     {"in_flight", &Report::in_flight},
 });

@@ -10,7 +10,8 @@ namespace nearwire::larkspur {
 // What one process has seen since its last report. Reports of several processes add up.
 struct Report {
   uint64_t requests = 0;         // made by this gateway and answered in full
-  uint64_t failed_requests = 0;  // one of whose calls was lost with its connection
+  uint64_t failed_requests = 0;  // one of whose calls was lost with its connection, or that was given up
+  uint64_t retries = 0;          // of requests that had timed out or failed
   uint64_t calls = 0;            // made by this process and answered
   uint64_t local_calls = 0;      // of those, to the same host of the topology
   uint64_t failed_calls = 0;
@@ -18,7 +19,8 @@ struct Report {
   uint64_t wrong = 0;   // messages with a wrong, missing or extra byte
   uint64_t errors = 0;  // connections that ended with an error, or in the middle of a call
   uint64_t reconnects = 0;
-  Histogram latency;  // of requests, from when each was due to be sent
+  uint64_t retired = 0;  // connections closed for their age
+  Histogram latency;     // of requests, from when each was due to be sent
 
   // The state at the time of the report.
   uint64_t connections = 0;  // opened by this process

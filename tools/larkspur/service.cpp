@@ -12,12 +12,17 @@ namespace {
 constexpr size_t kMaxFanOut = 5;
 constexpr size_t kMaxRequestsInFlight = 20'000;  // for each gateway; further ones wait their turn
 constexpr size_t kMaxConnectingPerPool = 2;      // more would overflow the peers' queues at start
+constexpr size_t kMostAttempts = 3;
 constexpr int64_t kRetryPause = 50 * kMillisecond;
 
 }  // namespace
 
 Service::Pool::Pool(const Edge& edge, bool is_local)
-    : vm(edge.vm), local(is_local), popularity(edge.connections), idle(edge.connections) {
+    : vm(edge.vm),
+      local(is_local),
+      popularity(edge.connections),
+      idle(edge.connections),
+      expiry(edge.connections, kNever) {
   for (size_t place = edge.connections; place-- > 0;) unconnected.push_back(place);
 }
 
@@ -28,9 +33,13 @@ Service::Service(Transport& transport, const Plan& plan, const Shape& shape, siz
       index_(index),
       reconnect_(reconnect),
       work_(shape.work_us * kMicrosecond),
+      lifetime_(nanoseconds(shape.lifetime)),
+      shift_(nanoseconds(shape.shift)),
+      timeout_(shape.timeout_ms * kMillisecond),
+      shifts_from_(now() - nanoseconds(shape.shift * Random(mix(shape.seed, index)).unit())),
       local_popularity_(plan.local.size()),
       remote_popularity_(plan.remote.size()),
-      random_(mix(mix(shape.seed, 0), index)),
+      random_(mix(mix(shape.seed, plan.worker), index)),
       arrivals_(random_.next()) {
   for (const Edge& edge : plan.local) pools_.emplace_back(edge, true);
   for (const Edge& edge : plan.remote) pools_.emplace_back(edge, false);
@@ -44,12 +53,14 @@ void Service::set_load(const Load& load) {
 }
 
 int64_t Service::advance() {
-  return std::min(connected() ? kNever : open_connections(), make_requests());
+  if (shift_ > 0) shifts_ = (now() - shifts_from_) / shift_;
+  return std::min(
+      {retire_connections(), connected() ? kNever : open_connections(), make_requests(), retry_requests()});
 }
 
 Report Service::take_report() {
   report_.connections = connections_;
-  report_.in_flight = jobs_in_flight();
+  report_.in_flight = std::max(jobs_in_flight(), timed_.size());
   report_.oldest_ms = oldest_ms();
   return std::exchange(report_, {});
 }
@@ -97,20 +108,82 @@ int64_t Service::open_connections() {
   return next;
 }
 
+// One that is in use is retired at the end of its call.
+int64_t Service::retire_connections() {
+  if (expiries_.empty()) return kNever;
+  for (const int64_t time = now(); !expiries_.empty(); expiries_.pop()) {
+    const auto [when, pool, place] = expiries_.top();
+    if (when > time) return when;
+    if (pool->expiry[place] != when) continue;  // it was lost, and has been replaced
+    pool->expiry[place] = 0;
+    if (const auto stream = std::exchange(pool->idle[place], {})) retire(*stream);
+  }
+  return kNever;
+}
+
+void Service::retire(Stream stream) {
+  streams_[stream].retired = true;
+  ++report_.retired;
+  transport_.abort(stream);
+}
+
 int64_t Service::make_requests() {
   if (load_.rate == 0 && jobs_in_flight() >= load_.concurrency) return kNever;
   const int64_t time = now();
   if (load_.rate == 0) {
     while (resume_at_ <= time && jobs_in_flight() < load_.concurrency) {
-      start_job({.caller = {}, .due = time}, random_.next(), 1);
+      start_request(time);
     }
     return resume_at_ > time ? resume_at_ : kNever;
   }
   for (; arrivals_.next() <= time; arrivals_.advance()) {
     if (jobs_in_flight() >= kMaxRequestsInFlight) return kNever;
-    start_job({.caller = {}, .due = arrivals_.next()}, random_.next(), 1);
+    start_request(arrivals_.next());
   }
   return arrivals_.next();
+}
+
+void Service::start_request(int64_t due) {
+  if (timeout_ > 0) return attempt(std::make_shared<Request>(Request{.due = due}));
+  start_job({.caller = {}, .due = due}, random_.next(), 1);
+}
+
+// The earlier attempts go on, as they would in servers that are not told, and the first answer counts.
+void Service::attempt(const std::shared_ptr<Request>& request) {
+  if (request->attempts++ > 0) ++report_.retries;
+  request->timeout = now() + timeout_;
+  timed_.emplace_back(request->timeout, request);
+  start_job({.caller = {}, .due = request->due, .request = request}, random_.next(), 1);
+}
+
+int64_t Service::retry_requests() {
+  for (const auto& request : std::exchange(lost_, {})) {
+    if (!request->over && request->attempts < kMostAttempts) attempt(request);
+  }
+  for (; !timed_.empty(); timed_.pop_front()) {
+    const auto [timeout, request] = timed_.front();
+    if (request->over || timeout != request->timeout) continue;
+    if (timeout > now()) return lost_.empty() ? timeout : 0;
+    if (request->attempts < kMostAttempts) {
+      attempt(request);
+    } else {
+      request->over = true;
+      ++report_.failed_requests;
+      report_.latency.add(now() - request->due);
+    }
+  }
+  return kNever;
+}
+
+Service::Pool& Service::choose_pool(Random& random) {
+  const size_t locals = plan_.local.size();
+  size_t chosen = random.unit() < plan_.local_share
+                      ? (local_popularity_.draw(random) + shifts_) % locals
+                      : locals + (remote_popularity_.draw(random) + shifts_) % plan_.remote.size();
+  for (size_t tried = 0; timeout_ > 0 && pools_[chosen].down && tried < pools_.size(); ++tried) {
+    chosen = (chosen + 1) % pools_.size();
+  }
+  return pools_[chosen];
 }
 
 void Service::start_job(const Job& job, uint64_t number, size_t calls) {
@@ -126,15 +199,13 @@ void Service::start_job(const Job& job, uint64_t number, size_t calls) {
 
   Random random(number);
   for (size_t i = 0; i < calls; ++i) {
-    const size_t pool = random.unit() < plan_.local_share
-                            ? local_popularity_.draw(random)
-                            : plan_.local.size() + remote_popularity_.draw(random);
-    start_call(pools_[pool], {random.next(), index}, random);
+    Pool& pool = choose_pool(random);
+    start_call(pool, {random.next(), index}, random);
   }
 }
 
 void Service::start_call(Pool& pool, const Call& call, Random& random) {
-  if (pool.open == 0 && pool.lost_one) return fail_call(call.job);
+  if (pool.down) return fail_call(call.job);
   size_t place = pool.popularity.draw(random);
   for (size_t tried = 0; pool.waiting.empty() && tried < pool.idle.size(); ++tried) {
     if (const auto stream = std::exchange(pool.idle[place], {})) return send_call(*stream, call);
@@ -152,7 +223,9 @@ void Service::send_call(Stream stream, const Call& call) {
 
 void Service::release(Stream stream) {
   Pool& pool = *streams_[stream].pool;
-  if (pool.waiting.empty()) {
+  if (pool.expiry[streams_[stream].place] == 0) {
+    retire(stream);
+  } else if (pool.waiting.empty()) {
     pool.idle[streams_[stream].place] = stream;
   } else {
     send_call(stream, pool.waiting.front());
@@ -167,10 +240,17 @@ void Service::end_call(size_t index, bool failed) {
   free_jobs_.push_back(index);
   if (job.caller) {
     reply(*job.caller, job.failed ? Kind::kFailure : Kind::kReply);
-  } else if (plan_.tier == Tier::kGateway && job.failed) {
-    ++report_.failed_requests;
-    resume_at_ = now() + kMillisecond;  // or a closed loop would spin on failures
   } else if (plan_.tier == Tier::kGateway) {
+    end_request(job);
+  }
+}
+
+void Service::end_request(const Job& job) {
+  if (job.failed) {
+    if (job.request) lost_.push_back(job.request);
+    if (!job.request) ++report_.failed_requests;
+    resume_at_ = now() + kMillisecond;  // or a closed loop would spin on failures
+  } else if (!job.request || !std::exchange(job.request->over, true)) {
     ++report_.requests;
     report_.latency.add(now() - job.due);
   }
@@ -206,7 +286,15 @@ void Service::on_connected(Stream stream) {
   --pool.connecting;
   ++pool.open;
   ++connections_;
+  pool.down = false;
   if (pool.lost_one) ++report_.reconnects;
+  if (lifetime_ > 0) {
+    // A place's first connection is taken to be part of the way through its life.
+    const size_t place = streams_[stream].place;
+    const double share = (0.5 + random_.unit()) * (pool.expiry[place] == kNever ? random_.unit() : 1);
+    pool.expiry[place] = now() + static_cast<int64_t>(share * static_cast<double>(lifetime_));
+    expiries_.push({pool.expiry[place], &pool, place});
+  }
   release(stream);
 }
 
@@ -255,6 +343,11 @@ void Service::on_reply(Stream stream) {
 
 void Service::on_closed(Stream stream, int error) {
   const Connection connection = std::exchange(streams_[stream], {});
+  if (connection.retired) {
+    --connection.pool->open;
+    --connections_;
+    return connection.pool->unconnected.push_back(connection.place);
+  }
   if (connection.open && (error != 0 || connection.job || connection.in.done > 0)) {
     ++report_.errors;
     if (!reconnect_) {
@@ -278,12 +371,13 @@ void Service::on_closed(Stream stream, int error) {
   } else {
     --pool.connecting;
     // A VM that refuses has not started its service yet. One that is silent may be gone for good.
-    if (!reconnect_ || error == ECONNREFUSED) return;
+    if (!reconnect_ || (error == ECONNREFUSED && timeout_ == 0)) return;
   }
   pool.lost_one = true;
   pool.idle[connection.place].reset();
   if (connection.job) fail_call(*connection.job);
-  if (pool.open == 0) {
+  pool.down = pool.open == 0;
+  if (pool.down) {
     for (const Call& call : std::exchange(pool.waiting, {})) fail_call(call.job);
   }
 }

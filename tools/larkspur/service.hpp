@@ -4,7 +4,9 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
+#include <queue>
 #include <set>
 #include <vector>
 
@@ -42,12 +44,21 @@ class Service final : public Events {
   void on_closed(Stream stream, int error) override;
 
  private:
+  // What a gateway that has a timeout knows of a request, which may have several jobs.
+  struct Request {
+    int64_t due = 0;
+    int64_t timeout = 0;  // of its latest attempt
+    size_t attempts = 0;
+    bool over = false;
+  };
+
   // A request that waits for its calls.
   struct Job {
     std::optional<Stream> caller;  // none in a gateway, or once the caller has gone
     int64_t due = 0;               // in a gateway
     size_t calls_left = 0;
     bool failed = false;
+    std::shared_ptr<Request> request{};
   };
 
   struct Call {
@@ -64,11 +75,13 @@ class Service final : public Events {
     bool local;
     Zipf popularity;
     std::vector<std::optional<Stream>> idle;  // by place
+    std::vector<int64_t> expiry;              // by place; 0 once it has passed
     std::vector<size_t> unconnected;          // places
     std::deque<Call> waiting;                 // while none is idle
     size_t open = 0;
     size_t connecting = 0;
     bool lost_one = false;
+    bool down = false;  // it has lost its last connection, or cannot make a first
     int64_t retry_at = 0;
   };
 
@@ -76,20 +89,36 @@ class Service final : public Events {
     Pool* pool = nullptr;  // none if accepted
     size_t place = 0;
     bool open = false;
+    bool retired = false;
     uint64_t sequence = 0;      // calls completed
     std::optional<size_t> job;  // the job that it waits for, or that waits for it
     Transfer in;
     Transfer out;
   };
 
+  struct Expiry {
+    int64_t time;
+    Pool* pool;
+    size_t place;
+
+    bool operator>(const Expiry& other) const { return time > other.time; }
+  };
+
   Connection& fresh_connection(Stream stream);
   int64_t open_connections();
+  int64_t retire_connections();
+  void retire(Stream stream);
   int64_t make_requests();
+  void start_request(int64_t due);
+  void attempt(const std::shared_ptr<Request>& request);
+  int64_t retry_requests();
+  Pool& choose_pool(Random& random);
   void start_job(const Job& job, uint64_t number, size_t calls);
   void start_call(Pool& pool, const Call& call, Random& random);
   void send_call(Stream stream, const Call& call);
   void release(Stream stream);
   void end_call(size_t job, bool failed);
+  void end_request(const Job& job);
   void fail_call(size_t job);
   void reply(Stream stream, Kind kind);
   void flush(Stream stream);
@@ -102,6 +131,10 @@ class Service final : public Events {
   const size_t index_;
   const bool reconnect_;
   const int64_t work_;  // nanoseconds for each call
+  const int64_t lifetime_;
+  const int64_t shift_;
+  const int64_t timeout_;
+  const int64_t shifts_from_;  // so that the VMs do not all shift at once
   const Zipf local_popularity_;
   const Zipf remote_popularity_;
   Random random_;
@@ -113,6 +146,10 @@ class Service final : public Events {
   size_t planned_connections_ = 0;
   size_t connections_ = 0;
   size_t callers_ = 0;
+  size_t shifts_ = 0;
+  std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiries_;
+  std::deque<std::pair<int64_t, std::shared_ptr<Request>>> timed_;  // each attempt's timeout, in order
+  std::vector<std::shared_ptr<Request>> lost_;                      // whose attempts have just failed
 
   Load load_;  // this gateway's part
   Arrivals arrivals_;

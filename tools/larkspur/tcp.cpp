@@ -23,7 +23,8 @@ class TcpTransport final : public Transport {
   TcpTransport(const Topology& topology, size_t index)
       : topology_(topology),
         epoll_(check(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-        listener_(listen_at(Endpoint(topology.vms[index].address, topology.vms[index].port), SOCK_NONBLOCK)) {
+        listener_(listen_at(Endpoint(topology.vms[index].address, topology.vms[index].port), SOCK_NONBLOCK,
+                            topology.shared_ports)) {
     add(listener_.get(), State::kListening, EPOLLIN);
   }
 

@@ -18,13 +18,27 @@ fleet:
   # A Secret whose entry `key` has at least 32 bytes. Without it, the chart makes one.
   existingSecret: ""
 
-# A TCP port on each node for Prometheus, or 0 for none. It has no authentication, and shows pods' names.
+# A TCP port on each node for Prometheus, or 0 for none. It has no authentication, and shows pods' names,
+# and which addresses and ports they talk to.
 metricsPort: 0
+
+monitoring:
+  # Run a pod that serves the traffic between each pair of workloads as metrics, on its port 9741.
+  traffic: false
+  # Make a PodMonitor and a PrometheusRule with alerts, for the Prometheus operator.
+  operator: false
+  # More labels for those two, such as {release: prometheus}.
+  labels: {}
+  # Put a dashboard in a ConfigMap, for Grafana's sidecar.
+  dashboard: false
 
 node:
   # Where each node keeps the files that its pods use. They stay there after an uninstall.
   # If you change it later, also change BinaryName of the runtime nearwire in each node's containerd.
   folder: /opt/nearwire
+  # Whether to attach the kernel hook that catches calls which go round Nearwire, where the kernel allows it.
+  # It stays until the node restarts, or `nearwire backstop detach` runs there.
+  backstop: true
   # Whether to add the runtime to containerd's configuration, and to restart containerd once for that.
   configureContainerd: true
   containerdConfig: /etc/containerd/config.toml

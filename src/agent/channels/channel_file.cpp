@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -15,6 +16,16 @@ constexpr size_t kPage = 4096;
 
 unsigned char* block_at(Channel& memory, uint32_t block) {
   return memory.pool[size_t{block} * channel::kChunksPerBlock];
+}
+
+// One call for each run of blocks, as each call flushes the TLBs of all who have them mapped.
+void advise(Channel& memory, const BlockSet& blocks, int advice) {
+  for (uint32_t first = 0; first < channel::kBlocks;) {
+    uint32_t end = first;
+    while (end < channel::kBlocks && blocks[end]) ++end;
+    if (end > first) madvise(block_at(memory, first), size_t{end - first} * kBlockBytes, advice);
+    first = end + 1;
+  }
 }
 
 }  // namespace
@@ -50,8 +61,13 @@ void mark_sealed(const std::string& path) {
   chmod(path.c_str(), DEFFILEMODE | S_ISVTX);
 }
 
-ChannelFile::ChannelFile(int memfd) : memory_(count < kMost ? map_foreign_memfd<Channel>(memfd) : nullptr) {
-  if (!memory_) base::fail("cannot map a channel beside {} others", count.load());
+size_t ChannelFile::most() {
+  static const size_t most = std::stoul(base::read_file("/proc/sys/vm/max_map_count")) * 50'000 / 65'530;
+  return most;
+}
+
+ChannelFile::ChannelFile(MappedFile<Channel> memory) : memory_(std::move(memory)) {
+  if (!memory_ || count >= most()) base::fail("cannot map a channel beside {} others", count.load());
   madvise(memory_.get(), sizeof(Channel), MADV_DONTDUMP);
   ++count;
 }
@@ -65,21 +81,31 @@ int64_t ChannelFile::resident_bytes(uint32_t blocks) const {
          int64_t{kPage};
 }
 
-void ChannelFile::fill(uint32_t block) const {
-  madvise(block_at(*memory_, block), kBlockBytes, MADV_POPULATE_WRITE);
-  // The pages stay in the file. A killed worker would have to unmap them before its successor could start.
-  madvise(block_at(*memory_, block), kBlockBytes, MADV_DONTNEED);
+int64_t ChannelFile::mapped_resident_bytes() const {
+  const channel::Header& header = memory_->header;
+  return resident_bytes(std::max(header.mapped_blocks[0].load(), header.mapped_blocks[1].load()));
 }
 
-// One call for each run of blocks, as each call flushes both guests' TLBs.
+size_t ChannelFile::connections(uint32_t slots) const {
+  using channel::Tenancy;
+  const auto in_use = [this](uint32_t slot, int side) {
+    return (memory_->tenancy(slot, side).state.load() & (Tenancy::kAttached | Tenancy::kLeft)) ==
+           Tenancy::kAttached;
+  };
+  size_t used = 0;
+  for (uint32_t slot = 0; slot < slots; ++slot) used += in_use(slot, 0) && in_use(slot, 1) ? 1 : 0;
+  return used;
+}
+
+void ChannelFile::fill(const BlockSet& blocks) const {
+  advise(*memory_, blocks, MADV_POPULATE_WRITE);
+  // The pages stay in the file. A killed worker would have to unmap them before its successor could start.
+  advise(*memory_, blocks, MADV_DONTNEED);
+}
+
 void ChannelFile::punch_all_but(const BlockSet& kept) const {
   memory_->grants.unfinished.fetch_add(channel::Grants::kFreeing);
-  for (uint32_t first = 0; first < channel::kBlocks;) {
-    uint32_t end = first;
-    while (end < channel::kBlocks && !kept[end]) ++end;
-    if (end > first) madvise(block_at(*memory_, first), size_t{end - first} * kBlockBytes, MADV_REMOVE);
-    first = end + 1;
-  }
+  advise(*memory_, ~kept, MADV_REMOVE);
   memory_->grants.unfinished.fetch_sub(channel::Grants::kFreeing);
 }
 

@@ -9,7 +9,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/channels/mapped_file.hpp"
+#include "agent/common/mapped_file.hpp"
 #include "base/descriptor.hpp"
 #include "protocol/channel/layout.hpp"
 
@@ -21,7 +21,7 @@ struct ChannelName {
   uint32_t layout_version = 0;
   uint64_t id = 0;
   std::array<pid_t, 2> pids{};      // by side
-  std::array<uint32_t, 2> lanes{};  // this and `signer` are 0 in the names that release 0.2.0 gave
+  std::array<uint32_t, 2> lanes{};  // likewise
   uint32_t signer = 0;              // LeaseSigner::id
 
   [[nodiscard]] std::string text() const;
@@ -39,11 +39,12 @@ using BlockSet = std::bitset<channel::kBlocks>;
 // Shared with the errands that work on the channel, which may outlive it.
 class ChannelFile {
  public:
-  // Each takes one of the 65,530 mappings that the kernel allows a process by default.
-  static constexpr size_t kMost = 50'000;
+  // Each takes one of the mappings that vm.max_map_count allows the agent. Its default gives 50,000.
+  static size_t most();
 
   // Throws if the file is unfit, or there are too many.
-  explicit ChannelFile(int memfd);
+  explicit ChannelFile(int memfd) : ChannelFile(map_foreign_memfd<channel::Channel>(memfd)) {}
+  explicit ChannelFile(MappedFile<channel::Channel> memory);
   ~ChannelFile() { --count; }
   ChannelFile(const ChannelFile&) = delete;
   ChannelFile& operator=(const ChannelFile&) = delete;
@@ -51,11 +52,15 @@ class ChannelFile {
   [[nodiscard]] channel::Channel& memory() const { return *memory_; }
   // The bytes that have pages, from the file's start to the end of so many blocks.
   [[nodiscard]] int64_t resident_bytes(uint32_t blocks = channel::kBlocks) const;
+  // The same, as far as either side says that it has mapped.
+  [[nodiscard]] int64_t mapped_resident_bytes() const;
+  // Those of the first `slots` that both ends are using.
+  [[nodiscard]] size_t connections(uint32_t slots) const;
 
   // The next three are for errands. Either guest can hold the file's lock for as long as it likes.
 
   // Gives the block its pages, which are charged to the agent's memory cgroup.
-  void fill(uint32_t block) const;
+  void fill(const BlockSet& blocks) const;
   // Frees the pages of every other block.
   void punch_all_but(const BlockSet& kept) const;
   void mark_sealed() const;

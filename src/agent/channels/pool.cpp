@@ -111,9 +111,9 @@ void Pool::grow_to(uint32_t count, int payer) {
     --missing;
   }
   change([fresh, was_seed](const ChannelFile& file) {
+    file.fill(fresh);
     for (uint32_t block = 0; block < kBlocks; ++block) {
       if (!fresh[block]) continue;
-      file.fill(block);
       hand_over(file.memory(), block, block == 0 && was_seed ? ~kSeedBits : channel::kWholeBlock);
     }
   });
@@ -174,7 +174,7 @@ uint32_t Pool::blocks_worth_keeping(uint32_t peak, uint32_t price) {
   return std::min(2 * peak, blocks() - blocks() / 5);
 }
 
-void Pool::tick(uint32_t hold, Floor floor, uint32_t price) {
+void Pool::tick(uint32_t hold, Floor floor, uint32_t price, bool is_memory_spare) {
   if (file_->pool_is_changing) return;
   channel::Header& header = file_->memory().header;
   const uint32_t used =
@@ -187,7 +187,7 @@ void Pool::tick(uint32_t hold, Floor floor, uint32_t price) {
   const uint32_t peak = *std::max_element(used_.begin(), used_.begin() + hold);
   const uint32_t keep = blocks_worth_keeping(peak, price);
   if (peak == 0 && !is_touched_) return;
-  if (peak > 0 && blocks() <= keep) return;
+  if (peak > 0 && (is_memory_spare || blocks() <= keep)) return;
   const BlockSet before = granted_;
   for (uint32_t block = keep; block < kBlocks; ++block) reclaim(block);
   if (granted_ == before) return;

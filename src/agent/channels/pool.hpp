@@ -9,7 +9,7 @@
 // A pool that is as large as its worst burst is mostly empty, and the worst bursts of all channels together
 // would take any budget. So growth has a price: the number of shortages (channel::Demand) that the writers
 // must meet within a few ticks. While memory is plentiful that is 1. A pool whose shortages stay far below
-// the price shrinks, and its rare bursts spill into TCP.
+// the price shrinks once memory is no longer spare, and its rare bursts spill into TCP.
 //
 // The agent's own record is the truth, as guests can write anything in the channel. The copy that it leaves
 // there for its successor needs no signature: a false one can only garble that channel's own bytes.
@@ -20,8 +20,8 @@
 #include <vector>
 
 #include "agent/channels/channel_file.hpp"
-#include "agent/vms/errands.hpp"
-#include "agent/vms/quota.hpp"
+#include "agent/common/errands.hpp"
+#include "agent/common/quota.hpp"
 
 namespace nearwire::agent {
 
@@ -61,8 +61,8 @@ class Pool {
   // Starts a new count of shortages.
   void set_price(uint32_t price);
   // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold, or is not worth
-  // its price.
-  void tick(uint32_t hold, Floor floor, uint32_t price);
+  // its price. While memory is spare, a pool that has been used at all keeps everything.
+  void tick(uint32_t hold, Floor floor, uint32_t price, bool is_memory_spare = false);
   // Frees the pages that a misbehaving guest has touched outside its grant.
   void punch_strays();
   // At the channel's end: takes back and frees every block that holds no bytes.

@@ -29,7 +29,8 @@ fleet::FleetSettings Configuration::fleet() const {
                              settings.fleet_peers,
                              {fleet_key.begin(), fleet_key.end()},
                              settings.fleet_partition_ms,
-                             control::machines_tenant()};
+                             control::machines_tenant(),
+                             {fleet_second_key.begin(), fleet_second_key.end()}};
   std::erase_if(fleet.peers, std::not_fn(is_numeric));
   return fleet;
 }
@@ -41,6 +42,10 @@ Configuration configure(const Settings& settings, const KnownAddresses& known) {
   if (!settings.fleet_listen.empty()) {
     const std::string key = fleet::read_key(settings.fleet_key_file);
     made.fleet_key.assign(key.begin(), key.end());
+  }
+  if (!settings.fleet_listen.empty() && !settings.fleet_second_key_file.empty()) {
+    const std::string key = fleet::read_key(settings.fleet_second_key_file, "fleet.second_key_file");
+    made.fleet_second_key.assign(key.begin(), key.end());
   }
   if (!settings.metrics_listen.empty()) {
     made.metrics_address = look_up(settings.metrics_listen, known,

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "agent/daemon/settings.hpp"
-#include "agent/fleet/monitor.hpp"
+#include "agent/fleet/identity.hpp"
 
 namespace nearwire::agent {
 
@@ -17,6 +17,7 @@ struct Configuration {
   std::string fleet_address;
   std::vector<uint8_t> fleet_key;
   std::string metrics_address;
+  std::vector<uint8_t> fleet_second_key{};
 
   // Peers that are given by name are left to PeerFinder.
   [[nodiscard]] fleet::FleetSettings fleet() const;
@@ -24,7 +25,7 @@ struct Configuration {
   [[nodiscard]] std::string addresses() const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Configuration, settings, fleet_address, fleet_key,
-                                                metrics_address)
+                                                metrics_address, fleet_second_key)
 
 // Throws an error that names the setting at fault. It may wait for a disk or for DNS. A name that cannot be
 // looked up is taken from `known`.

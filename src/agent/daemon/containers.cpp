@@ -13,7 +13,7 @@ using control::without;
 using Addresses = std::vector<std::string>;
 
 Addresses present_in(const Vm& vm) {
-  return sockets::addresses_of_netns(vm.netns.descriptor.get(), sockets::Reach::kAny);
+  return sockets::addresses_of_netns(vm.netns->descriptor.get(), sockets::Reach::kAny);
 }
 
 // A DEL takes its link, and a process its path. A namespace that someone else made shows nothing of an end.
@@ -49,7 +49,7 @@ bool is_still_attached(const VmRecord& container) try {
 std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie) const {
   const auto& members = registry_.members();
   for (const auto& [name, member] : members) {
-    if (member.vm->netns.cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
+    if (member->netns_cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
       return name;
   }
   return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
@@ -57,9 +57,9 @@ std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie
 
 std::vector<Enrolment> Containers::enrolled_with(const std::string& holder, uint64_t netns_cookie) const {
   for (const auto& [name, member] : registry_.members()) {
-    if (netns_cookie != 0 ? member.vm->netns.cookie == netns_cookie
-                          : std::ranges::count(member.enrolments, holder, &Enrolment::holder) > 0)
-      return member.enrolments;
+    if (netns_cookie != 0 ? member->netns_cookie == netns_cookie
+                          : std::ranges::count(member->enrolments, holder, &Enrolment::holder) > 0)
+      return member->enrolments;
   }
   return {};
 }
@@ -67,7 +67,7 @@ std::vector<Enrolment> Containers::enrolled_with(const std::string& holder, uint
 std::vector<std::string> Containers::holders_on(const std::string& network) const {
   std::vector<std::string> holders;
   for (const auto& [name, member] : registry_.members()) {
-    for (const Enrolment& each : member.enrolments) {
+    for (const Enrolment& each : member->enrolments) {
       if (each.network == network) holders.push_back(each.holder);
     }
   }
@@ -76,15 +76,15 @@ std::vector<std::string> Containers::holders_on(const std::string& network) cons
 
 bool Containers::has_outlived_holder(const std::string& name) const {
   const auto found = registry_.members().find(name);
-  return found != registry_.members().end() && !found->second.enrolments.empty() &&
-         std::ranges::count(found->second.enrolments, name, &Enrolment::holder) == 0;
+  return found != registry_.members().end() && !found->second->enrolments.empty() &&
+         std::ranges::count(found->second->enrolments, name, &Enrolment::holder) == 0;
 }
 
 void Containers::note_removal(const std::string& name) {
   const auto found = registry_.members().find(name);
-  if (found == registry_.members().end() || found->second.enrolments.empty()) return;
+  if (found == registry_.members().end() || found->second->enrolments.empty()) return;
   std::erase_if(removed_, std::not_fn(control::is_alive));
-  std::ranges::copy(found->second.enrolments, std::back_inserter(removed_));
+  std::ranges::copy(found->second->enrolments, std::back_inserter(removed_));
 }
 
 std::vector<Enrolment> Containers::forget_removal(uint64_t netns_cookie) {
@@ -95,14 +95,27 @@ std::vector<Enrolment> Containers::forget_removal(uint64_t netns_cookie) {
   return enrolments;
 }
 
-void Containers::catch_up(const std::vector<Enrolment>& all) {
+// A tombstone may be older than the VM, which then has a container that is still enrolled.
+void Containers::remove_deleted(const Files& files) {
+  const auto is_enrolled = [&](const Enrolment& known) {
+    return std::ranges::count(files.enrolments, known.holder, &Enrolment::holder) > 0;
+  };
+  for (const VmRecord& vm : registry_.records()) {
+    if (std::ranges::count(files.tombstones, vm.netns_cookie, &Enrolment::netns_cookie) > 0 &&
+        !vm.enrolments.empty() && std::ranges::none_of(vm.enrolments, is_enrolled))
+      registry_.remove(vm.spec.name);
+  }
+}
+
+void Containers::catch_up(const Files& files) {
+  remove_deleted(files);
   std::map<uint64_t, std::vector<Enrolment>> by_namespace;
-  for (const Enrolment& each : all) {
+  for (const Enrolment& each : files.enrolments) {
     if (control::is_alive(each)) by_namespace[each.netns_cookie].push_back(each);
   }
   // The files of those that a leave has removed may have been lost.
   for (const VmRecord& left : registry_.released()) {
-    if (left.stragglers.empty() && !by_namespace.contains(left.netns_cookie) && is_still_attached(left))
+    if (!by_namespace.contains(left.netns_cookie) && is_still_attached(left))
       by_namespace[left.netns_cookie] = left.enrolments;
   }
   const std::vector<VmRecord> present = registry_.records();
@@ -144,7 +157,7 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
     if (enrolled.addresses.empty()) return;
     make_way_for(enrolled);
     registry_.admit(enrolled, Registry::Entrance::kAdded);
-  } else if (const Vm& vm = registry_.vm(name); !vm.departed) {
+  } else if (const Vm& vm = registry_.vm(name); !vm.is_away()) {
     control::VmSpec spec = vm.spec;
     const Addresses lost = without(without(spec.addresses, enrolled.addresses), present_in(vm));
     Addresses gained = without(enrolled.addresses, spec.addresses);
@@ -162,16 +175,16 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
 std::map<std::string, Addresses> Containers::stale_addresses_for(const control::VmSpec& newcomer) const {
   std::map<std::string, Addresses> lost;
   for (const auto& [name, member] : registry_.members()) {
-    const Vm& vm = *member.vm;
-    if (member.enrolments.empty() || name == newcomer.name || vm.departed ||
+    const Vm& vm = *member;
+    if (member->enrolments.empty() || name == newcomer.name || vm.is_away() ||
         vm.spec.tenant != newcomer.tenant ||
         without(newcomer.addresses, vm.spec.addresses) == newcomer.addresses)
       continue;
     // The agent's own hold on a dead container's namespace can keep its link there.
-    const bool lives = std::ranges::any_of(member.enrolments, control::is_alive);
+    const bool lives = std::ranges::any_of(member->enrolments, control::is_alive);
     lost[name] = lives ? without(vm.spec.addresses, present_in(vm)) : vm.spec.addresses;
     // The plugin says when its own addresses go.
-    for (const Enrolment& each : member.enrolments) {
+    for (const Enrolment& each : member->enrolments) {
       if (lives && !each.network.empty()) lost[name] = without(lost[name], each.addresses);
     }
   }
@@ -185,19 +198,19 @@ void Containers::make_way_for(const control::VmSpec& newcomer) {
 void Containers::look_after_heirs() {
   if (looks_under_way_ != 0) return;
   for (const auto& [name, member] : registry_.members()) {
-    if (member.vm->departed || std::ranges::none_of(member.enrolments, &Enrolment::is_heir)) continue;
+    if (member->is_away() || std::ranges::none_of(member->enrolments, &Enrolment::is_heir)) continue;
     ++looks_under_way_;
     const auto netns =
-        std::make_shared<base::Descriptor>(fcntl(member.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+        std::make_shared<base::Descriptor>(fcntl(member->netns->descriptor.get(), F_DUPFD_CLOEXEC, 0));
     looks_.add([netns] { return sockets::addresses_of_netns(netns->get(), sockets::Reach::kAny); },
-               [this, name = name, admission = member.admission](std::future<Addresses> present) {
+               [this, name = name, admission = member->admission](std::future<Addresses> present) {
                  --looks_under_way_;
                  const auto same = registry_.members().find(name);
-                 if (same == registry_.members().end() || same->second.admission != admission ||
-                     same->second.vm->departed)
+                 if (same == registry_.members().end() || same->second->admission != admission ||
+                     same->second->is_away())
                    return;
                  try {
-                   end_addresses(name, without(same->second.vm->spec.addresses, present.get()));
+                   end_addresses(name, without(same->second->spec.addresses, present.get()));
                  } catch (const std::exception& error) {
                    log::warning("addresses_not_updated", {{"name", name}, {"error", error.what()}});
                  }
@@ -208,7 +221,7 @@ void Containers::look_after_heirs() {
 // A VM ends with all its addresses, so the others go on as its next run.
 void Containers::end_addresses(const std::string& name, const Addresses& lost) {
   if (lost.empty()) return;
-  const std::vector<Enrolment> enrolments = registry_.members().at(name).enrolments;
+  const std::vector<Enrolment> enrolments = registry_.vm(name).enrolments;
   control::VmSpec spec = registry_.vm(name).spec;
   const Addresses kept = without(std::exchange(spec.addresses, lost), lost);
   if (!kept.empty()) registry_.admit(spec, Registry::Entrance::kAdded);

@@ -2,7 +2,7 @@
 // running, or the engine changed a network without them.
 #pragma once
 
-#include "agent/vms/registry.hpp"
+#include "agent/broker/registry.hpp"
 
 namespace nearwire::agent {
 
@@ -27,14 +27,19 @@ class Containers {
   // Lets the container's files count again. Returns the enrolments that it had at its removal, if any.
   std::vector<control::Enrolment> forget_removal(uint64_t netns_cookie);
 
-  // Takes in the state folder's enrolments, as a worker starts or a leave is undone.
-  void catch_up(const std::vector<control::Enrolment>& all);
+  struct Files {
+    std::vector<control::Enrolment> enrolments;
+    std::vector<control::Enrolment> tombstones;
+  };
+  // Takes in the state folder's files, as a worker starts or a leave is undone.
+  void catch_up(const Files& files);
   // Takes the addresses of `newcomer` from any container that has lost them.
   void make_way_for(const control::VmSpec& newcomer);
   // Ends the addresses that have gone since their network's owner did. Call it a few times a second.
   void look_after_heirs();
 
  private:
+  void remove_deleted(const Files& files);
   void catch_up(const std::string& name, const std::vector<control::Enrolment>& enrolments);
   // By VM: what the containers that are registered with one of the newcomer's addresses no longer have.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> stale_addresses_for(

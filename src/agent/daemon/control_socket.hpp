@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "agent/common/errands.hpp"
 #include "agent/daemon/server.hpp"
-#include "agent/vms/errands.hpp"
 
 namespace nearwire::agent {
 

@@ -1,13 +1,12 @@
 #include "agent/daemon/host.hpp"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
-#include "agent/daemon/reports.hpp"
+#include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
@@ -21,17 +20,9 @@ using nlohmann::json;
 
 constexpr int64_t kMostOffers = 131072;  // about 40 MiB of the agent's own memory
 
-// Raises the limit as far as it goes. A quarter is kept for control clients, the fleet and hand-backs.
+// A quarter is kept for control clients, the fleet and hand-backs.
 int64_t descriptors_for_vms() {
-  constexpr rlim_t kEnough = 262144;
-  rlimit limit{};
-  base::check(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
-  limit.rlim_cur = std::min(limit.rlim_max, kEnough);
-  base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on descriptors");
-  // Grows the table of descriptors now. Once there are threads, each doubling waits for an RCU grace period.
-  constexpr rlim_t kUsual = 4096;
-  const base::Descriptor high(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsual) - 1));
-  return static_cast<int64_t>(limit.rlim_cur / 4 * 3);
+  return sysconf(_SC_OPEN_MAX) / 4 * 3;
 }
 
 std::string text_of(const json& document) {
@@ -77,46 +68,72 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"error", error.what()}});
 }
 
-fleet::CrashMonitor::Registered incarnations_in(const Records& records) {
+fleet::CrashMonitor::Registered incarnations_in(const Records& records, const std::filesystem::path& store) {
   fleet::CrashMonitor::Registered incarnations;
   for (const VmRecord& vm : records.vms)
     incarnations.emplace(vm.run_in_fleet(), vm.departed ? 0 : vm.spec.pid);
+  for (const auto& machine : qemu::Machines::stored_in(store))
+    incarnations.emplace(machine.run, machine.stage == qemu::Stage::kHere ? machine.vm.pid : 0);
   return incarnations;
+}
+
+std::map<std::string, std::string> files_to_publish(const Invocation& invocation,
+                                                    const Configuration& configuration) {
+  std::map<std::string, std::string> files{{kInvocationFileName, text_of(invocation)}};
+  if (std::string addresses = configuration.addresses(); !addresses.empty())
+    files[kAddressesFileName] = std::move(addresses);
+  return files;
+}
+
+Host::Respond responder(Server::Reply reply) {
+  return [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
 }
 
 }  // namespace
 
 Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration,
-           int totals_file, int fleet_file, Handlers handlers)
+           int totals_file, Handlers handlers)
     : loop_(loop),
       state_folder_(briefing.invocation.state_folder),
-      invocation_(json(briefing.invocation).dump(-1, ' ', false, json::error_handler_t::replace)),
-      addresses_(configuration.addresses()),
       settings_(configuration.settings),
       restarts_(briefing.restarts),
       handlers_(std::move(handlers)),
-      records_(load_records(briefing.records, state_folder_)),
-      saving_(loop),
-      quotas_{std::make_shared<Quota>(budget()), std::make_shared<Quota>(descriptors_for_vms()),
-              std::make_shared<Quota>(kMostOffers)},
+      store_(loop, briefing, totals_file, files_to_publish(briefing.invocation, configuration)),
+      records_(store_.records().read()),
+      reports_(loop),
+      quotas_{std::make_shared<Quota>(budget().value_or(AutomaticBudget::kLeast)),
+              std::make_shared<Quota>(descriptors_for_vms()), std::make_shared<Quota>(kMostOffers)},
       totals_(totals_file),
-      guests_(loop, quotas_, totals_, state_folder_, std::chrono::seconds(settings_.probe_seconds),
-              records_.lease_key),
-      crashes_(configuration.fleet(), state_folder_, fleet_file, incarnations_in(records_),
+      crashes_(configuration.fleet(), store_.folder(), incarnations_in(records_, store_.folder()),
                [this, &loop](const std::string& name, uint64_t admission, bool unseen) {
                  asio::post(loop, [=, this] { registry_.note_gone(name, admission, unseen); });
                }),
       peer_finder_(loop, settings_, crashes_),
-      registry_(
-          loop, quotas_, guests_, crashes_,
-          [this] {
-            meter_.follow_registry();
-            save();
-          },
-          handlers_.delayed),
-      meter_(loop, registry_, guests_, totals_, !settings_.metrics_listen.empty()) {
-  guests_.homes().set_enabled(settings_.homes);
+      rota_(loop, handlers_.delayed),
+      link_(loop),
+      local_(rota_, totals_, LeaseSigner(records_.lease_key), store_.folder(), link_.to_broker()),
+      broker_({rota_, link_.to_local(), quotas_, store_.records(), totals_, crashes_,
+               LeaseSigner(records_.lease_key), std::chrono::seconds(settings_.probe_seconds),
+               [this] {
+                 meter_.follow_registry();
+                 save_own_records();
+                 handlers_.progressed();
+               }}),
+      meter_(rota_, broker_, local_, totals_, !settings_.metrics_listen.empty()) {
+  const auto tell_broker = [this](to_broker::Message message) {
+    if (auto* const firewalls = std::get_if<to_broker::Firewalls>(&message))
+      machines_.stays().add_timeouts(*firewalls);
+    broker_.hear(std::move(message));
+  };
+  link_.connect(tell_broker, [this](to_local::Message message) {
+    if (!machines_.stays().carry(message)) local_.hear(std::move(message));
+  });
+  local_.homes().set_enabled(settings_.homes);
+  local_.homes().keep_off(records_.home_cores);
   registry_.restore(records_);
+  broker_.parties.channels().await_bells();
+  link_.deliver();
+  machines_.restore();
   registry_.in_one_step([this] {
     for (const VmRecord& vm : std::exchange(records_.vms, {})) {
       // Discovery would find a departed VM again, as a present one.
@@ -127,23 +144,13 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   });
   meter_.follow_registry();
   apply_adjustments();
-  publish_configuration();
   if (!records_.adjustments.has_left) find_vms();
 }
 
-void Host::publish_configuration() {
-  disk_.replace_file(state_folder_ / kInvocationFileName, invocation_);
-  if (!addresses_.empty()) disk_.replace_file(state_folder_ / kAddressesFileName, addresses_);
-}
-
-void Host::refill_folder() {
-  save();
-  publish_configuration();
-}
-
 void Host::find_vms() {
-  enrolments_ =
-      base::try_without_stalling([folder = state_folder_] { return control::read_enrolments(folder); });
+  enrolments_ = base::try_without_stalling([folder = state_folder_] {
+    return Containers::Files{control::read_enrolments(folder), control::read_tombstones(folder)};
+  });
   admit_waiting_containers();
   if (settings_.discovery_enabled && !discovery_)
     discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant,
@@ -155,9 +162,10 @@ void Host::leave(bool on) {
   if (!on) return find_vms();
   discovery_.reset();
   enrolments_ = {};
+  for (const auto& [name, machine] : std::map(machines_.all())) machines_.remove(name, false, false, {});
   registry_.in_one_step([this] {
     for (const VmRecord& vm : registry_.records()) {
-      if (!registry_.vm(vm.spec.name).departed) registry_.release(vm.spec.name);
+      if (registry_.vm(vm.spec.name).is_here() && !vm.spec.netns.empty()) registry_.release(vm.spec.name);
     }
   });
 }
@@ -166,9 +174,11 @@ void Host::admit_waiting_containers() {
   if (base::is_ready(enrolments_)) containers_.catch_up(enrolments_.get());
 }
 
-void Host::catch_up_with_disk() {
-  admit_waiting_containers();
-  guests_.hand_backs().act_on_notes();
+void Host::repair() {
+  store_.records().put("home_cores", local_.homes().cores_in_use());
+  store_.repair();
+  machines_.repair();
+  registry_.tidy();
 }
 
 void Host::close(bool has_successor, bool leaves_channels, std::function<void()> done) {
@@ -179,44 +189,42 @@ void Host::close(bool has_successor, bool leaves_channels, std::function<void()>
   if (!has_successor) meter_.catch_up([both] {}, false);
 }
 
-void Host::flush() {
-  save();  // which removes a spare copy, if the disk has caught up
+json Host::flush(bool has_successor) {
+  link_.deliver();
+  if (!has_successor) local_.announce_stop(std::chrono::seconds(settings_.restart_seconds));
   // There may be no next worker to finish the hand-backs that are under way.
-  guests_.hand_backs().await_idle(std::chrono::seconds(1));
+  local_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
   count_bytes();
   copy_totals();
-  disk_.await_idle(std::chrono::milliseconds(500));
-  last_save_.wait_for(std::chrono::milliseconds(100));
+  reports_.await_idle(std::chrono::milliseconds(500));
+  return store_.close(!has_successor);
 }
 
 void Host::copy_totals() {
-  if (auto copy = totals_.take_copy()) {
-    disk_.replace_file(state_folder_ / kTotalsFileName, std::move(*copy), S_IRUSR | S_IWUSR);
-  }
+  if (auto copy = totals_.take_copy()) reports_.add(store_.saving_of(std::move(*copy)));
 }
 
-void Host::save() {
-  const std::string text =
-      save_records({registry_.records(), records_.adjustments, records_.lease_key, registry_.unseen_deaths(),
-                    registry_.released(), records_.crashed_namespaces, records_.removed_containers},
-                   state_folder_, disk_);
-  last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
-  handlers_.saved(text);
+// The registry stores the rest.
+void Host::save_own_records() {
+  store_.records().put("adjustments", records_.adjustments);
+  store_.records().put("crashed_namespaces", records_.crashed_namespaces);
+  store_.records().put("removed_containers", records_.removed_containers);
+  store_.export_changes();
 }
 
 void Host::apply_adjustments() {
   Policy policy = records_.adjustments.policy;
   policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
   policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
-  save();
-  guests_.enforce(std::move(policy));
-  guests_.channels().set_budget(budget());
+  save_own_records();
+  broker_.parties.enforce(std::move(policy));
+  broker_.parties.channels().set_budget(budget());
 }
 
-int64_t Host::budget() const {
-  return records_.adjustments.budget >= 0 ? records_.adjustments.budget
-                                          : static_cast<int64_t>(settings_.budget);
+std::optional<int64_t> Host::budget() const {
+  const int64_t bytes = records_.adjustments.budget >= 0 ? records_.adjustments.budget : settings_.budget;
+  return bytes == Settings::kAutomatic ? std::nullopt : std::optional(bytes);
 }
 
 void Host::switch_to_tcp(const json& request) {
@@ -243,105 +251,100 @@ void Host::switch_to_tcp(const json& request) {
   records_.adjustments.policy = std::move(policy);
 }
 
-json Host::status() {
-  json status = report_figures(registry_, guests_, totals_);
+void Host::report(std::function<std::string()> job, Server::Reply reply) {
+  reports_.add(std::move(job),
+               [reply = std::move(reply)](std::future<std::string> text) { reply(text.get()); });
+}
+
+void Host::report_status(std::function<std::string(const json&)> form, Server::Reply reply) {
+  count_bytes();
   copy_totals();  // so that the next supervisor never shows less
-  status.update({{"host", settings_.name},
+  const Policy& policy = broker_.parties.policy();
+  const json own{{"host", settings_.name},
                  {"version", NEARWIRE_VERSION},
                  {"pid", getppid()},
                  {"worker_pid", getpid()},
                  {"restarts", restarts_},
-                 {"home_cores", guests_.homes().cores_in_use()},
+                 {"home_cores", local_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},
                  {"granted_bytes", quotas_.memory->used.load()},
-                 {"drained", guests_.policy().drained},
-                 {"tcp_vms", guests_.policy().vms},
-                 {"tcp_ports", guests_.policy().ports},
-                 {"fleet", crashes_.status()}});
-  return status;
+                 {"drained", policy.drained},
+                 {"tcp_vms", policy.vms},
+                 {"tcp_ports", policy.ports}};
+  auto job = [this, own, form = std::move(form), figures = report_figures(broker_, totals_)] {
+    json status = figures();
+    status.update(own);
+    status["fleet"] = crashes_.status();
+    return form(status);
+  };
+  report(std::move(job), std::move(reply));
+}
+
+void Host::report_traffic(std::chrono::milliseconds length, bool is_stranger,
+                          std::function<std::string(const json&)> form, Server::Reply reply) {
+  // NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of std::function
+  sampler_.take(length, is_stranger,
+                [this, form = std::move(form), reply = std::move(reply)](const auto& sample) {
+                  report([form, sample] { return form(*sample); }, reply);
+                });
+  // NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 }
 
 void Host::depart(const std::string& name, const std::string& destination, const Respond& respond) {
   registry_.depart(name, destination, [=, this](const std::string& error) {
-    if (!error.empty()) return respond([&]() -> json { base::fail("{}", error); });
-    // An agent that forgot the departure would put the VM back on rings in the middle of its migration.
-    once_saved([this, name, respond](const std::string& unsaved) {
-      respond([&]() -> json {
-        if (!unsaved.empty()) {
-          base::fail("the departure of {0} is not stored: {1}. Try again, or run `nearwire vm arrive {0}`",
-                     name, unsaved);
-        }
-        if (!registry_.has_departed(name)) base::fail("{} has been taken back meanwhile", name);
-        return {{"incarnation", registry_.vm(name).spec.incarnation}};
-      });
+    respond([&]() -> json {
+      if (!error.empty()) base::fail("{}", error);
+      // An agent that forgot the departure would put the VM back on rings in the middle of its migration.
+      base::Table& table = store_.records().table();
+      table.repair();
+      if (!table.failure().empty()) {
+        base::fail("the departure of {0} is not stored: {1}. Try again, or run `nearwire vm arrive {0}`",
+                   name, table.failure());
+      }
+      return {{"incarnation", registry_.vm(name).spec.incarnation}};
     });
   });
 }
 
-void Host::once_saved(std::function<void(const std::string& error)> then) {
-  if (std::exchange(saving_failed_, false)) save();
-  saving_.add([last = last_save_] { last.get(); },
-              [this, then = std::move(then)](std::future<void> outcome) {
-                std::string error;
-                try {
-                  outcome.get();
-                } catch (const std::runtime_error& failure) {
-                  error = failure.what();
-                  saving_failed_ = true;
-                }
-                then(error);
-              });
-}
-
-// The spare folder may stall too. Only the timer holds `then`, which keeps a client's place at the socket.
-void Host::once_saved_or_stalled(std::function<void()> then) {
-  constexpr std::chrono::milliseconds kLongestWait{750};  // a service's drop-in waits 1 s
-  const auto timer = std::make_shared<asio::steady_timer>(loop_, kLongestWait);
-  timer->async_wait([timer, then = std::move(then)](std::error_code) { then(); });
-  once_saved([weak = std::weak_ptr(timer)](const std::string& /*unsaved*/) {
-    if (const auto waiting = weak.lock()) waiting->cancel();
+void Host::list_connections(const std::string& name, const Server::Reply& reply) {
+  meter_.list(name, [=, this](std::vector<ListedConnection> listed, const std::exception_ptr& error) {
+    if (error) return reply(answer_with([&]() -> json { std::rethrow_exception(error); }));
+    reports_.add(std::bind(report_connections, name, std::move(listed)),
+                 [reply](std::future<std::string> list) { reply(R"({"result":)" + list.get() + "}\n"); });
   });
 }
 
-void Host::list_connections(const std::string& name, const Respond& respond) {
-  meter_.list(name, [this, name, respond](const TrafficMeter::Reading& reading) {
-    respond([&] {
-      const bool is_present = registry_.members().contains(name) && !registry_.vm(name).departed;
-      return is_present ? report_connections(registry_.vm(name), reading.get(), meter_.explainer())
-                        : json::array();
-    });
-  });
-}
-
-void Host::begin(const json& request, const Respond& respond) {
+void Host::begin(const json& request, const Server::Reply& reply) {
   if (request.at("version") != control::kVersion) {
     base::fail("this agent speaks version {} of the control protocol, not {}", control::kVersion,
                request.at("version").dump());
   }
   const std::string command = request.at("command");
-  if (command == "depart") return depart(request.at("name"), request.value("to", ""), respond);
-  if (command == "reload") return handlers_.reload(respond);
-  if (command == "connections") return list_connections(request.at("name"), respond);
-  if (command == "status" && request.value("fresh", false))
-    return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
-  const auto member = registry_.members().find(request.value("name", ""));
-  const bool returns =
-      command == "arrive" && member != registry_.members().end() && member->second.vm->departed;
-  const json result = obey(command, request);
-  const auto answer = [respond, result](const std::string& /*unsaved*/ = {}) {
-    respond([&] { return json(result); });
-  };
-  // These promise that nothing more is written to some rings, and an agent that forgot a return would take
-  // the VM's new rings for sealed. A full disk must not keep them from working.
-  if (command == "drain" || command == "tcp" || command == "leave" || returns) return once_saved(answer);
-  // Nobody would register a forgotten VM again.
-  command == "add" || command == "arrive" ? once_saved_or_stalled(answer) : answer();
+  if (obey_for_qemu(machines_, broker_, request, responder(reply))) return;
+  if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
+  if (checkpoints_.obey(command, request, responder(reply))) return;
+  if (command == "reload") return handlers_.reload(responder(reply));
+  if (command == "connections") return list_connections(request.at("name"), reply);
+  const auto as_result = [](const json& result) { return text_of({{"result", result}}); };
+  if (command == "traffic")
+    return report_traffic(std::chrono::milliseconds(request.at("ms").get<int64_t>()), false, as_result,
+                          reply);
+  if (command != "status") return reply(answer_with([&] { return obey(command, request); }));
+  const auto answer = [=, this] { report_status(as_result, reply); };
+  request.value("fresh", false) ? meter_.catch_up(answer) : answer();
 }
 
 json Host::obey(const std::string& command, const json& request) {
   const auto name = [&] { return request.at("name").get<std::string>(); };
-  if (command == "status") return status();
   if (command == "settings") return settings_;
+  if (command == "other_hosts") return crashes_.other_hosts();
+  if (command == "fleet") {
+    if (request.contains("pause_ms"))
+      crashes_.announce_pause(fleet::Time(request["pause_ms"].get<int64_t>()));
+    if (request.contains("retire"))
+      crashes_.retire(sockets::Address::parse(request["retire"].get<std::string>()));
+    return crashes_.status();
+  }
   if (command == "add" || command == "arrive") {
     if (command == "arrive" && request.value("netns", "").empty()) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
@@ -359,15 +362,18 @@ json Host::obey(const std::string& command, const json& request) {
     if (request.value("keeps_tenant", !request.contains("tenant"))) {
       const uint64_t cookie = Netns(spec.netns).cookie;
       for (const auto& [other, member] : registry_.members()) {
-        if (member.vm->netns.cookie == cookie) spec.tenant = member.vm->spec.tenant;
+        if (member->netns_cookie == cookie) spec.tenant = member->spec.tenant;
       }
     }
+    if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
+    checkpoints_.note_registration(spec, request);
     containers_.make_way_for(spec);
     const uint64_t incarnation = registry_.admit(spec, entrance);
-    if (auto earlier = containers_.forget_removal(registry_.vm(spec.name).netns.cookie); !earlier.empty())
+    if (auto earlier = containers_.forget_removal(registry_.vm(spec.name).netns_cookie); !earlier.empty())
       registry_.note_enrolments(spec.name, std::move(earlier));
+    save_own_records();
     if (request.contains("enrolments")) registry_.note_enrolments(spec.name, request["enrolments"]);
-    return {{"incarnation", incarnation}, {"departed", registry_.vm(spec.name).departed}};
+    return {{"incarnation", incarnation}, {"departed", registry_.vm(spec.name).is_away()}};
   }
   if (command == "note_enrolments")
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
@@ -380,6 +386,7 @@ json Host::obey(const std::string& command, const json& request) {
     using enum fleet::Exit;
     if (discovery_) discovery_->note_removal(name());
     if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
+    save_own_records();
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
                              : request.value("ended", false)      ? kEnded
                              : request.value("crashed", false)    ? kCrashed
@@ -407,19 +414,20 @@ std::string Host::refusal(const std::string& complaint, bool busy) {
   return text_of({{"error", complaint}, {"busy", busy}});
 }
 
-void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {
-  const Respond respond = [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
+void Host::answer(const std::string& line, bool awaited, const Server::Reply& reply) {
   try {
     json request = parse_command(line);
     if (request.contains("container"))
       request["name"] = containers_.name_of(request.at("name"), request["container"]);
     const json& command = request.at("command");
-    const bool is_report = command == "status" || command == "connections";
+    const bool is_report = command == "status" || command == "connections" || command == "traffic";
     if ((is_report || command == "depart") && !awaited) return;
     if (!is_report && command != "add") ++commands_;
-    begin(request, respond);
+    if (is_report || command == "reload") return begin(request, reply);
+    begin(request,
+          [this, reply](std::string text) { store_.when_stored(std::bind(reply, std::move(text))); });
   } catch (const std::exception&) {
-    respond([]() -> json { throw; });
+    reply(answer_with([]() -> json { throw; }));
   }
 }
 

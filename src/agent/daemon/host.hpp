@@ -3,14 +3,18 @@
 #include <optional>
 #include <utility>
 
+#include "agent/broker/broker.hpp"
+#include "agent/daemon/checkpoints.hpp"
 #include "agent/daemon/configuration.hpp"
 #include "agent/daemon/containers.hpp"
-#include "agent/daemon/meter.hpp"
+#include "agent/daemon/discovery.hpp"
 #include "agent/daemon/peer_finder.hpp"
+#include "agent/daemon/qemu_commands.hpp"
 #include "agent/daemon/server.hpp"
+#include "agent/daemon/store.hpp"
 #include "agent/daemon/tether.hpp"
-#include "agent/vms/discovery.hpp"
-#include "agent/vms/registry.hpp"
+#include "agent/messages/link.hpp"
+#include "agent/reports/sampler.hpp"
 #include "control/enrolments.hpp"
 
 namespace nearwire::agent {
@@ -22,75 +26,81 @@ class Host {
   using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
 
   struct Handlers {
-    std::function<void(const std::string&)> saved;  // gets the records' text after each change
+    std::function<void()> progressed;  // is called often in the course of long work
     std::function<void(const Respond&)> reload;
     Rota::Delayed delayed;
   };
 
   // Recovers from whatever an earlier worker left. The briefing's own settings play no part.
   Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration, int totals_file,
-       int fleet_file, Handlers handlers);
+       Handlers handlers);
 
   // One line of the control protocol. A change is made even if its answer is not `awaited`, but for a
   // departure, which its caller has taken to have failed.
-  void answer(const std::string& line, bool awaited, Server::Reply reply);
+  void answer(const std::string& line, bool awaited, const Server::Reply& reply);
   static std::string refusal(const std::string& complaint, bool busy);
-  nlohmann::json status();
-  // How many commands have come since the last call, not counting `status`, `connections` and `add`.
+  // Has a job write the status in that form, and then replies.
+  void report_status(std::function<std::string(const nlohmann::json&)> form, Server::Reply reply);
+  // The same for a sample of its traffic.
+  void report_traffic(std::chrono::milliseconds length, bool is_stranger,
+                      std::function<std::string(const nlohmann::json&)> form, Server::Reply reply);
+  // How many commands have come since the last call, not counting reports and `add`.
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
-  void save();
-  // Writes all the agent's files, for a state folder that has been emptied.
-  void refill_folder();
+  // For a state folder that has been emptied.
+  void refill_folder() { store_.publish(); }
   // Takes in what the state folder was too slow to give when the worker started.
-  void catch_up_with_disk();
-  void open_missing_doors() { registry_.open_missing_doors(); }
+  void admit_waiting_containers();
+  // Tries again what has failed.
+  void repair();
   void look_after_containers() { containers_.look_after_heirs(); }
-  void count_bytes() { guests_.count(); }
-  // Has the running totals written to the state folder, for the next supervisor.
+  void look_for_socket_maps() { local_.look_for_socket_maps(); }
+  void count_bytes() { local_.count(); }
+  // Has the running totals stored, for the next supervisor.
   void copy_totals();
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
   void close(bool has_successor, bool leaves_channels, std::function<void()> done);
-  void flush();
+  // Returns the records, as Store::close does.
+  nlohmann::json flush(bool has_successor);
 
  private:
   // The commands that wait for a VM answer later. The others are `obey`'s.
-  void begin(const nlohmann::json& request, const Respond& respond);
+  void begin(const nlohmann::json& request, const Server::Reply& reply);
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
-  void once_saved(std::function<void(const std::string& error)> then);
-  void once_saved_or_stalled(std::function<void()> then);
-  void list_connections(const std::string& name, const Respond& respond);
+  void list_connections(const std::string& name, const Server::Reply& reply);
+  void report(std::function<std::string()> job, Server::Reply reply);
+  void save_own_records();
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
-  void publish_configuration();
   void find_vms();
-  void admit_waiting_containers();
   void leave(bool on);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
-  [[nodiscard]] int64_t budget() const;
+  [[nodiscard]] std::optional<int64_t> budget() const;
 
   asio::io_context& loop_;
   std::filesystem::path state_folder_;
-  std::string invocation_;  // the texts of two files there
-  std::string addresses_;
   Settings settings_;
   uint64_t restarts_;
   Handlers handlers_;
+  Store store_;
   Records records_;  // its VMs are only those that the earlier worker knew
-  base::BackgroundWriter disk_;
-  Errands saving_;
-  std::shared_future<void> last_save_;
-  bool saving_failed_ = false;
+  Errands reports_;
   Quotas quotas_;
   RunningTotals totals_;
-  Guests guests_;
   fleet::CrashMonitor crashes_;
   PeerFinder peer_finder_;
-  Registry registry_;
+  Rota rota_;
+  Link link_;
+  Local local_;
+  Broker broker_;
+  Registry& registry_ = broker_.registry;
   Containers containers_{loop_, registry_, records_.removed_containers};
+  Checkpoints checkpoints_{loop_, registry_, crashes_, state_folder_};
+  qemu::Machines machines_{{rota_, registry_, crashes_, totals_, link_.to_broker(), store_.folder()}};
   TrafficMeter meter_;
+  Sampler sampler_{loop_, registry_, meter_, settings_.name};
   std::optional<Discovery> discovery_;
-  std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted
+  std::future<Containers::Files> enrolments_;  // until they have been read and admitted
   uint64_t commands_ = 0;
 };
 

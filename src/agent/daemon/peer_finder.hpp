@@ -6,9 +6,9 @@
 #include <optional>
 #include <set>
 
+#include "agent/common/errands.hpp"
 #include "agent/daemon/settings.hpp"
 #include "agent/fleet/monitor.hpp"
-#include "agent/vms/errands.hpp"
 
 namespace nearwire::agent {
 

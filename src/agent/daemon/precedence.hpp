@@ -5,7 +5,7 @@
 // then loses a core or more.
 #pragma once
 
-#include "agent/vms/scheduling.hpp"
+#include "agent/common/scheduling.hpp"
 
 namespace nearwire::agent {
 

@@ -117,9 +117,12 @@ void complete_peers(Settings& settings) try {
   base::fail("fleet.peers: {}", error.what());
 }
 
+void assign_restart_seconds(Settings& settings, const Words& words) {
+  settings.restart_seconds = number(1, 86400)(words.at(0));
+}
+
 void assign_probe_seconds(Settings& settings, const Words& words) {
   settings.probe_seconds = number(0, 86400)(words.at(0));
-  settings.has_probe_seconds = true;
 }
 
 void assign_ports(Settings& settings, const Words& words) {
@@ -131,17 +134,26 @@ void assign_ports(Settings& settings, const Words& words) {
   settings.tcp_ports.assign(ports.begin(), ports.end());
 }
 
+int64_t size_or_auto(const std::string& word) {
+  return lower_case(word) == "auto" ? Settings::kAutomatic : static_cast<int64_t>(parse_size(word));
+}
+
 std::string absolute_path(const std::string& word) {
   if (!word.starts_with('/')) base::fail("'{}' is not an absolute path", word);
   return word;
 }
 
+std::string absolute_path_or_none(const std::string& word) {
+  return word.empty() ? word : absolute_path(word);
+}
+
 const Key& key_named(const std::string& name) {
   static const std::map<std::string, Key> keys{
       {"name", single(&Settings::name, text)},
-      {"budget", single(&Settings::budget, parse_size)},
+      {"budget", single(&Settings::budget, size_or_auto)},
       {"homes", single(&Settings::homes, truth)},
       {"probe_seconds", {false, assign_probe_seconds}},
+      {"restart_seconds", {false, assign_restart_seconds}},
       {"tcp.vms", list(&Settings::tcp_vms, text)},
       {"tcp.ports", {true, assign_ports}},
       {"discovery.enabled", single(&Settings::discovery_enabled, truth)},
@@ -154,6 +166,7 @@ const Key& key_named(const std::string& name) {
       {"fleet.peers", list(&Settings::fleet_peers, text)},
       {"fleet.partition_ms", single(&Settings::fleet_partition_ms, patience)},
       {"fleet.key_file", single(&Settings::fleet_key_file, absolute_path)},
+      {"fleet.second_key_file", single(&Settings::fleet_second_key_file, absolute_path_or_none)},
   };
   if (const auto found = keys.find(name); found != keys.end()) return found->second;
   Words names;

@@ -13,10 +13,13 @@ inline constexpr char kDefaultConfigFile[] = "/etc/nearwire/agent.toml";
 
 // agent.toml explains each field.
 struct Settings {
+  static constexpr int64_t kAutomatic = -1;
+
   std::string name;  // of the host
-  uint64_t budget = uint64_t{256} << 20;
+  int64_t budget = kAutomatic;
   uint32_t probe_seconds = 30;
   bool homes = true;
+  uint32_t restart_seconds = 60;
   std::vector<std::string> tcp_vms;
   std::vector<uint16_t> tcp_ports;
   bool discovery_enabled = false;
@@ -28,15 +31,14 @@ struct Settings {
   std::string fleet_listen;
   std::vector<std::string> fleet_peers;
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
+  std::string fleet_second_key_file;
   std::string fleet_partition_ms = "1400";  // or "never"
-  // Whether the file or an override gave that value. Earlier releases have another default.
-  bool has_probe_seconds = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, tcp_vms,
-                                                tcp_ports, discovery_enabled, discovery_folder,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, restart_seconds,
+                                                tcp_vms, tcp_ports, discovery_enabled, discovery_folder,
                                                 discovery_tenant, containers_by_default, metrics_listen,
                                                 log_level, fleet_listen, fleet_peers, fleet_key_file,
-                                                fleet_partition_ms)
+                                                fleet_second_key_file, fleet_partition_ms)
 
 // In the state folder, for `settings_on_disk`.
 inline constexpr char kInvocationFileName[] = "invocation.json";

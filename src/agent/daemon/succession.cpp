@@ -22,13 +22,11 @@ namespace {
 using nlohmann::json;
 
 constexpr int kLongestCheckMs = 4000;  // a caller repeats itself after 5 s
-constexpr int kUnknownOption = 109;    // the exit status that CLI11 gives
 
 json versions() {
   return {channel::kLayoutVersion, wire::kVersion};
 }
 
-// Returns null if the program is of a release that has no such check.
 json run_check(const std::string& program, const Invocation& invocation) {
   std::vector<std::string> words{program, "agent", "--check"};
   if (!invocation.config_file.empty()) words.insert(words.end(), {"--config", invocation.config_file});
@@ -62,7 +60,6 @@ json run_check(const std::string& program, const Invocation& invocation) {
   while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
   }
   if (status == 0) return json::parse(text_in(output));
-  if (status == W_EXITCODE(kUnknownOption, 0)) return nullptr;
   if (ready == 0) base::fail("{} took too long to check the configuration: is a disk or DNS slow?", program);
   std::string complaint = text_in(errors);
   if (complaint.ends_with('\n')) complaint.pop_back();
@@ -91,18 +88,11 @@ json check_configuration(const Invocation& invocation) {
 
 Successor examine_successor(const Invocation& invocation, const std::string& fleet_address) {
   const json answer = run_check(base::own_program(), invocation);
-  json configuration =
-      (answer.is_null() ? run_check("/proc/self/exe", invocation) : answer).at("configuration");
+  const json& configuration = answer.at("configuration");
   if (const std::string next = configuration.value("fleet_address", "");
       !next.empty() && next != fleet_address)
     require_own_address(next);
-  if (!answer.is_null()) return {configuration, answer.at("versions") == versions()};
-  // That release has defaults of its own, and its command takes any difference for a failure.
-  const json defaults = Settings();
-  for (const auto& [key, value] : defaults.items()) {
-    if (configuration.at("settings").at(key) == value) configuration.at("settings").erase(key);
-  }
-  return {configuration, false};
+  return {configuration, answer.at("versions") == versions()};
 }
 
 Succession::Succession(const Briefing& briefing) : restarts_(briefing.restarts) {
@@ -118,10 +108,10 @@ Succession::Succession(const Briefing& briefing) : restarts_(briefing.restarts) 
   configuration_ = left.at(is_proven_ ? "proven" : "proposed");
 }
 
-// The records are a JSON object, which may be too long to parse again at each change.
-std::string Succession::added_to(const std::string& records) const {
-  const json left{{"proven", configuration_}, {"proposed", proposed_}, {"proposed_for", restarts_ + 1}};
-  return fmt::format(R"({{"succession":{},{})", left.dump(), std::string_view(records).substr(1));
+std::string Succession::added_to(json records) const {
+  records["succession"] = {
+      {"proven", configuration_}, {"proposed", proposed_}, {"proposed_for", restarts_ + 1}};
+  return records.dump();
 }
 
 }  // namespace nearwire::agent

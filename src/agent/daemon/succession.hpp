@@ -22,7 +22,7 @@ struct Successor {
 // `fleet_address` is the one in use. Another must be the host's.
 Successor examine_successor(const Invocation& invocation, const std::string& fleet_address);
 
-// The part of the supervisor's copy of the records that tells each worker its configuration.
+// The part of what the supervisor keeps that tells each worker its configuration.
 class Succession {
  public:
   // Throws if no earlier worker left a configuration, and the supervisor's settings fail.
@@ -34,7 +34,7 @@ class Succession {
 
   // Only the very next worker tries this one. If that fails to start, the others go back to the present one.
   void propose(nlohmann::json configuration) { proposed_ = std::move(configuration); }
-  [[nodiscard]] std::string added_to(const std::string& records) const;
+  [[nodiscard]] std::string added_to(nlohmann::json records) const;
 
  private:
   uint64_t restarts_;

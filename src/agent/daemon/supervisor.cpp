@@ -14,9 +14,8 @@
 
 #include "agent/agent.hpp"
 #include "agent/daemon/tether.hpp"
+#include "agent/processes/process.hpp"
 #include "agent/repair/spare_folder.hpp"
-#include "agent/vms/process.hpp"
-#include "agent/vms/running_totals.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -53,11 +52,6 @@ base::Descriptor lock_folder(const std::filesystem::path& path) {
   return folder;
 }
 
-base::Descriptor load_totals(const std::filesystem::path& state_folder) {
-  const auto copy = state_folder / kTotalsFileName;
-  return file_of(exists(copy) ? base::read_file(copy) : "");
-}
-
 // Also reaps earlier workers that were slow to end.
 bool has_changed(pid_t worker, int& status) {
   pid_t child = 0;
@@ -74,22 +68,6 @@ void await_children() {
 
 bool is_runnable(pid_t process) {
   return Process(process).read("status").find("\nState:\tR") != std::string::npos;
-}
-
-// A worker of release 0.2.0 does not.
-bool catches_sighup(pid_t process) {
-  constexpr std::string_view kHeading = "\nSigCgt:\t";
-  const std::string status = Process(process).read("status");
-  const size_t at = status.find(kHeading);
-  return at == std::string::npos ||
-         (std::stoull(status.substr(at + kHeading.size()), nullptr, 16) & 1U << (SIGHUP - 1)) != 0;
-}
-
-// Its callers then try again.
-void turn_away(const base::Descriptor& listener) {
-  shutdown(listener.get(), SHUT_RDWR);
-  while (base::Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))) {
-  }
 }
 
 base::Descriptor catch_signals() {
@@ -109,9 +87,7 @@ class Supervisor {
  public:
   explicit Supervisor(const Invocation& invocation)
       : briefing_{invocation, load_settings(invocation), {}, 0},
-        proven_settings_(briefing_.settings),
         lock_(lock_folder(invocation.state_folder)),
-        totals_(load_totals(invocation.state_folder)),
         signals_(catch_signals()) {
     log::start(briefing_.settings.name, briefing_.settings.log_level);
   }
@@ -121,12 +97,12 @@ class Supervisor {
 
   void run() {
     for (bool is_last = false; !is_last; ++briefing_.restarts) {
-      // A worker that ended in any other way than by a stop has left its channels open, for one more to seal.
+      // A worker that ended in any other way than by a stop has left that work to one more.
       is_last = stopping_;
       const auto unfinished_reload = program_ && !is_last && is_ending() ? reloaded_at_ : std::nullopt;
       start_worker();
       reloaded_at_ = unfinished_reload;
-      if (is_last || reloaded_at_) kill(worker_, is_last ? SIGTERM : SIGHUP);
+      if (is_last || reloaded_at_) kill(worker_, is_last ? stop_signal_ : SIGHUP);
       const int status = watch_worker();
       if (stopping_ && status == 0 && !reloaded_at_) break;
       if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
@@ -137,10 +113,7 @@ class Supervisor {
                                       {WIFSIGNALED(status) ? "signal" : "exit_status",
                                        WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status)}});
       }
-      if (!worker_ready_ && WTERMSIG(status) != SIGKILL) {
-        briefing_.settings = proven_settings_;
-        std::this_thread::sleep_for(kPauseAfterFailedStart);
-      }
+      if (!worker_ready_ && WTERMSIG(status) != SIGKILL) std::this_thread::sleep_for(kPauseAfterFailedStart);
     }
     if (adopts_closer_) await_children();
   }
@@ -158,7 +131,6 @@ class Supervisor {
     std::vector files{briefing.get(), totals_.get(), lock_.get(), fleet_.get()};
     if (control_socket_) files.push_back(control_socket_.get());
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
-    worker_settings_ = briefing_.settings;
     worker_ready_ = false;
 
     const std::string program = base::own_program();
@@ -227,11 +199,8 @@ class Supervisor {
     }
     if (!heard) return false;
     if (!std::exchange(worker_ready_, true)) {
-      proven_settings_ = worker_settings_;
       if (base::Descriptor own(open(fmt::format("/proc/{}/exe", worker_).c_str(), O_PATH | O_CLOEXEC)); own)
         program_ = std::move(own);
-      // Such a worker makes a control socket of its own, and never looks at this one.
-      if (control_socket_ && !catches_sighup(worker_)) turn_away(std::exchange(control_socket_, {}));
       sd_notify(0, "READY=1");
     }
     sd_notify(0, "WATCHDOG=1");
@@ -245,31 +214,20 @@ class Supervisor {
         stopping_ = true;
         // In a container with cgroup v1, systemd can miss the end of a process that outlives this one.
         adopts_closer_ = sd_notify(0, "STOPPING=1") > 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
-        kill(worker_, SIGTERM);
+        stop_signal_ = static_cast<int>(caught.ssi_signo);
+        kill(worker_, stop_signal_);
       } else {
         reloaded_at_ = Clock::now();
-        if (!stopping_) reload();
+        // The worker decides, since the program on disk may have settings that this one lacks.
+        if (!stopping_) kill(worker_, SIGHUP);
       }
     }
   }
 
-  // The worker decides, since the program on disk may have settings that this one lacks. Those that this one
-  // reads are for a worker of an earlier release, and for the first that follows such a one.
-  void reload() {
-    try {
-      briefing_.settings = load_settings(briefing_.invocation);
-    } catch (const std::exception& error) {
-      log::debug("settings_not_read", {{"error", error.what()}});
-    }
-    kill(worker_, worker_ready_ && !catches_sighup(worker_) ? SIGTERM : SIGHUP);
-  }
-
   Briefing briefing_;
-  Settings worker_settings_;
-  Settings proven_settings_;  // the last with which a worker became ready
   base::Descriptor lock_;
-  base::Descriptor totals_;
-  base::Descriptor fleet_ = file_of("");  // the workers' copy of the fleet's files
+  base::Descriptor totals_ = file_of("");
+  base::Descriptor fleet_ = file_of("");  // only a worker of release 0.4.0 uses it
   base::Descriptor spare_folder_ = sockets::make_spare_folder();
   base::Descriptor signals_;
   base::Descriptor tether_;
@@ -281,6 +239,7 @@ class Supervisor {
   bool worker_ready_ = false;
   std::optional<Clock::time_point> reloaded_at_;  // of this worker, which may have refused
   bool stopping_ = false;
+  int stop_signal_ = 0;
   bool adopts_closer_ = false;
 };
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <chrono>
+#include <csignal>
 #include <string>
 
 #include "agent/daemon/settings.hpp"
@@ -19,12 +20,10 @@ inline constexpr std::byte kFarewell{1};
 struct Briefing {
   Invocation invocation;
   Settings settings;
-  std::string records;  // the last that a worker sent
+  std::string records;  // the last that a worker sent: see Succession and Store
   uint64_t restarts = 0;
 };
-// It leaves a default out if releases differ in it, so that each worker takes its own.
-void to_json(nlohmann::json& document, const Briefing& briefing);
-void from_json(const nlohmann::json& document, Briefing& briefing);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts)
 
 // A memfd with that content, which may be too long for a message.
 base::Descriptor file_of(const std::string& text);

@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <malloc.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <asio/signal_set.hpp>
 
@@ -14,10 +16,13 @@
 #include "base/log.hpp"
 #include "base/passing.hpp"
 #include "base/precedence.hpp"
+#include "control/families.hpp"
 #include "control/metrics.hpp"
 
 namespace nearwire::agent {
 namespace {
+
+using control::http_response;
 
 constexpr int kTether = STDIN_FILENO;
 // Bounds what is lost from the totals if a process ends just while no worker is there.
@@ -27,47 +32,53 @@ constexpr int kBeatsBetweenChecks = 3;
 constexpr int kBeatsBetweenCopies = 10;
 constexpr int kBeatsBetweenTrims = 60;
 constexpr std::chrono::seconds kLongestEnd{1};
+constexpr std::string_view kForTraffic = "GET /traffic?ms=";
 
 void send_beat(std::span<const int> files = {}, std::byte beat = {}) {
   base::send_message(kTether, {&beat, 1}, files, MSG_DONTWAIT);
 }
 
-std::string http_response(const char* status, const std::string& body) {
-  return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\nContent-Length: {}\r\n"
-      "Connection: close\r\n\r\n{}",
-      status, body.size(), body);
+void make_room_for_descriptors() {
+  constexpr rlim_t kEnough = 262144;
+  rlimit limit{};
+  base::check(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
+  limit.rlim_cur = std::min(limit.rlim_max, kEnough);
+  base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on descriptors");
+  // Grows the table now. Once the closer or a thread shares it, each doubling waits for an RCU grace period.
+  constexpr rlim_t kUsual = 4096;
+  const base::Descriptor high(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsual) - 1));
 }
 
 class Worker {
  public:
-  Worker(const Briefing& briefing, Succession succession, int totals_file, int fleet_file,
-         base::Descriptor control_socket)
+  Worker(const Briefing& briefing, Succession succession, int totals_file, base::Descriptor control_socket)
       : invocation_(briefing.invocation),
         succession_(std::move(succession)),
-        has_old_supervisor_(fleet_file < 0),
-        metrics_(serve_metrics(succession_->configuration().metrics_address)),
-        host_(loop_, briefing, succession_->configuration(), totals_file, fleet_file,
-              {std::bind_front(&Worker::leave_to_successor, this), std::bind_front(&Worker::reload, this),
+        metrics_(serve_metrics(succession_.configuration().metrics_address)),
+        host_(loop_, briefing, succession_.configuration(), totals_file,
+              {std::bind_front(&Worker::note_progress, this), std::bind_front(&Worker::reload, this),
                std::bind_front(&Precedence::note_delay, &precedence_)}) {
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
                      std::move(control_socket),
                      Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_), Host::refusal},
-                     [this] { host_.refill_folder(); });
+                     [this] {
+                       host_.refill_folder();
+                       leave_to_successor();
+                     });
   }
 
   [[noreturn]] void run() {
     await_signal();
-    sigset_t both;
-    sigemptyset(&both);
-    for (const int number : {SIGTERM, SIGHUP}) sigaddset(&both, number);
-    pthread_sigmask(SIG_UNBLOCK, &both, nullptr);
+    sigset_t caught;
+    sigemptyset(&caught);
+    for (const int number : {SIGTERM, SIGHUP, SIGINT}) sigaddset(&caught, number);
+    pthread_sigmask(SIG_UNBLOCK, &caught, nullptr);
 
     log::info("agent_ready", {{"pid", getpid()}, {"version", NEARWIRE_VERSION}});
+    leave_to_successor();
     beat();
-    host_.save();
     loop_.run();
-    host_.flush();
+    leave_to_successor(host_.flush(has_successor_));
     send_beat({}, kFarewell);
     log::info("agent_stopped");
     log::flush();
@@ -75,12 +86,18 @@ class Worker {
   }
 
  private:
-  void leave_to_successor(const std::string& records) {
-    if (beats_ == 0) return;
-    const base::Descriptor file = file_of(succession_ ? succession_->added_to(records) : records);
+  // The supervisor keeps the configuration and the control socket. It gets `records` only at the very end.
+  void leave_to_successor(nlohmann::json records = {}) {
+    const base::Descriptor file = file_of(succession_.added_to(std::move(records)));
     std::vector files{file.get()};
     if (control_->descriptor() >= 0) files.push_back(control_->descriptor());
     send_beat(files);
+  }
+
+  void note_progress() {
+    if (beats_ == 0 || Clock::now() < next_sign_of_life_) return;
+    next_sign_of_life_ = Clock::now() + kHeartbeat / 2;
+    send_beat();
   }
 
   void await_signal() {
@@ -88,19 +105,13 @@ class Worker {
       if (is_ending_) return;
       await_signal();
       if (number == SIGHUP) return reload(nullptr);
-      // A supervisor of release 0.2.0 passes SIGHUP on as SIGTERM, with the new settings for the next worker.
-      if (has_old_supervisor_) {
-        succession_.reset();
-        host_.save();
-      }
-      end(false, false);
+      number == SIGTERM ? end_for_restart() : end(false, false);
     });
   }
 
   // There is nobody to `respond` to if the supervisor has asked for it.
   void reload(const Host::Respond& respond) {
-    checks_.add(std::bind(examine_successor, invocation_,
-                          succession_ ? succession_->configuration().fleet_address : ""),
+    checks_.add(std::bind(examine_successor, invocation_, succession_.configuration().fleet_address),
                 [this, respond](const std::shared_future<Successor>& checked) {
                   if (is_ending_) return;  // the caller asks the next worker
                   if (respond) {
@@ -111,23 +122,49 @@ class Worker {
                     });
                   }
                   try {
-                    succession_->propose(checked.get().configuration);
+                    succession_.propose(checked.get().configuration);
                   } catch (const std::exception& error) {
                     return log::error("reload_refused", {{"error", error.what()}});
                   }
-                  host_.save();
-                  // A successor of an earlier release takes its settings from the supervisor.
+                  leave_to_successor();
+                  // So that the supervisor sees the reload through if this worker dies.
                   if (respond) kill(getppid(), SIGHUP);
                   end(true, checked.get().adopts_channels);
                 });
   }
 
+  // The program on disk is the one that will start, and it may be unable to take the channels over.
+  void end_for_restart() {
+    checks_.add(std::bind(examine_successor, invocation_, succession_.configuration().fleet_address),
+                [this](std::future<Successor> checked) {
+                  bool adopts_channels = false;
+                  try {
+                    adopts_channels = checked.get().adopts_channels;
+                  } catch (const std::exception& error) {
+                    log::warning("rings_not_kept", {{"error", error.what()}});
+                  }
+                  if (!is_ending_) end(false, adopts_channels);
+                });
+  }
+
   void end(bool has_successor, bool leaves_channels) {
     is_ending_ = true;
+    has_successor_ = has_successor;
     control_->close(has_successor);
     host_.close(has_successor, leaves_channels, [this] { loop_.stop(); });
     last_moment_.expires_after(kLongestEnd);
     last_moment_.async_wait([this](std::error_code) { loop_.stop(); });
+  }
+
+  void serve_traffic(const std::string& head, const Server::Reply& reply) try {
+    const auto form = [](const nlohmann::json& sample) {
+      return http_response("200 OK", sample.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                           "application/json");
+    };
+    host_.report_traffic(std::chrono::milliseconds(std::strtol(&head[kForTraffic.size()], nullptr, 10)), true,
+                         form, reply);
+  } catch (const std::runtime_error& error) {
+    reply(http_response("400 Bad Request", fmt::format("{}\n", error.what())));
   }
 
   std::unique_ptr<Server> serve_metrics(const std::string& listen) try {
@@ -135,10 +172,13 @@ class Worker {
     const sockets::Endpoint endpoint = sockets::Endpoint::parse(listen);
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
     const auto answer = [this](const std::string& head, bool /*awaited*/, const Server::Reply& reply) {
-      if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {
+      if (head.starts_with(kForTraffic)) return serve_traffic(head, reply);
+      if (!control::asks_for_metrics(head)) {
         return reply(http_response("404 Not Found", "Try GET /metrics.\n"));
       }
-      reply(http_response("200 OK", control::prometheus_text({host_.status()})));
+      host_.report_status(
+          [](const auto& status) { return http_response("200 OK", control::prometheus_text({status})); },
+          reply);
     };
     const auto refusal = [](const std::string& complaint, bool busy) {
       return http_response(busy ? "503 Service Unavailable" : "431 Request Header Fields Too Large",
@@ -149,7 +189,7 @@ class Worker {
   } catch (const std::system_error& error) {
     const std::string complaint =
         fmt::format("cannot serve metrics at {}: {}", listen, error.code().message());
-    if (!succession_->is_proven()) base::fail("{}", complaint);
+    if (!succession_.is_proven()) base::fail("{}", complaint);
     log::error("metrics_not_served", {{"error", complaint}});
     return nullptr;
   }
@@ -159,13 +199,14 @@ class Worker {
     precedence_.review(beats_ == 0 ? Clock::duration() : Clock::now() - heart_.expiry(),
                        host_.take_command_count());
     ++beats_;
-    host_.catch_up_with_disk();
+    host_.admit_waiting_containers();
     host_.look_after_containers();
+    host_.look_for_socket_maps();
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
     if (beats_ % kBeatsBetweenChecks == 0) control_->check();
     if (beats_ % kBeatsBetweenCopies == 0) host_.copy_totals();
-    if (beats_ % kBeatsBetweenChecks == 0) host_.open_missing_doors();
+    if (beats_ % kBeatsBetweenChecks == 0) host_.repair();
     heart_.expires_after(kHeartbeat);
     heart_.async_wait([this](std::error_code) { beat(); });
   }
@@ -173,13 +214,14 @@ class Worker {
   asio::io_context loop_{1};
   asio::steady_timer heart_{loop_};
   asio::steady_timer last_moment_{loop_};
-  asio::signal_set signals_{loop_, SIGTERM, SIGHUP};
+  asio::signal_set signals_{loop_, SIGTERM, SIGHUP, SIGINT};
   Errands checks_{loop_};
   uint64_t beats_ = 0;
+  Clock::time_point next_sign_of_life_;
   bool is_ending_ = false;
+  bool has_successor_ = false;
   Invocation invocation_;
-  std::optional<Succession> succession_;
-  bool has_old_supervisor_;
+  Succession succession_;
   std::unique_ptr<Server> metrics_;  // before the host, which must not act on settings that then fail
   Precedence precedence_;
   Host host_;
@@ -190,23 +232,27 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  // The briefing, the totals, the folder's lock, the fleet's memfd, and the control socket if an earlier
-  // worker has left one. A supervisor of release 0.2.0 gives only the first three.
+  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket if an
+  // earlier worker has left one.
   std::vector<base::Descriptor> files;
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }
+  if (files.size() == 3)
+    base::fail("the supervisor is of release 0.2.0: restart the agent, which drops no connection");
   files.resize(5);
-  prctl(PR_SET_NAME, "nearwire");  // the supervisor may have named the program by a descriptor
+  std::ignore = ftruncate(files[3].get(), 0);  // that release would believe it after going back
+  prctl(PR_SET_NAME, "nearwire");              // the supervisor may have named the program by a descriptor
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
   base::take_precedence(kWorkersNiceness);
+  make_room_for_descriptors();
   start_closer(files[1].get(), files[2].get());
   std::optional<Worker> worker;
   try {
     Succession succession(briefing);
     const Settings& settings = succession.configuration().settings;
     log::start(settings.name, settings.log_level);
-    worker.emplace(briefing, std::move(succession), files[1].get(), files[3].get(), std::move(files[4]));
+    worker.emplace(briefing, std::move(succession), files[1].get(), std::move(files[4]));
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});

@@ -1,7 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(nearwire_fleet STATIC ${sources})
 target_link_libraries(nearwire_fleet
   PUBLIC nearwire_sockets nlohmann_json::nlohmann_json

@@ -1,6 +1,5 @@
 #include "agent/fleet/anchors.hpp"
 
-#include <poll.h>
 #include <sys/syscall.h>
 
 #include <asio/post.hpp>
@@ -9,6 +8,7 @@
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/readiness.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -51,8 +51,7 @@ Anchor anchor_of(pid_t pid) {
 bool has_ended(const Anchor& anchor) {
   if (anchor.pid == 0) return false;
   const base::Descriptor process = open_process(anchor);
-  pollfd ended{process.get(), POLLIN, 0};
-  return !process || poll(&ended, 1, 0) == 1;
+  return !process || base::is_readable(process.get());
 }
 
 void Anchors::watch(const std::set<Anchor>& anchors) {
@@ -63,17 +62,24 @@ void Anchors::watch(const std::set<Anchor>& anchors) {
     auto& stream = watched_.emplace(anchor, loop_).first->second;
     if (process) {
       stream.assign(process.release());
-      stream.async_wait(asio::posix::stream_descriptor::wait_read, [this, anchor](std::error_code cancelled) {
-        if (cancelled) return;
-        const Time now = steady_now();
-        if (now - last_pulse_ >= kStandstill) return ended_(anchor, last_pulse_);
-        ended_(anchor, now - resumed_ > kBacklog ? kForever : halted_);
-      });
+      await_end(anchor);
     } else {
       asio::post(loop_, [this, anchor] { ended_(anchor, kNever); });
     }
   }
   if (last_pulse_ == kNever) keep_watch();
+}
+
+void Anchors::await_end(const Anchor& anchor) {
+  watched_.at(anchor).async_wait(asio::posix::stream_descriptor::wait_read,
+                                 [this, anchor](std::error_code cancelled) {
+                                   if (cancelled || !watched_.contains(anchor)) return;
+                                   if (!base::is_readable(watched_.at(anchor).native_handle()))
+                                     return await_end(anchor);
+                                   const Time now = steady_now();
+                                   if (now - last_pulse_ >= kStandstill) return ended_(anchor, last_pulse_);
+                                   ended_(anchor, now - resumed_ > kBacklog ? kForever : halted_);
+                                 });
 }
 
 void Anchors::keep_watch() {

@@ -31,6 +31,7 @@ class Anchors {
   void watch(const std::set<Anchor>& anchors);
 
  private:
+  void await_end(const Anchor& anchor);
   void keep_watch();
 
   asio::io_context& loop_;

@@ -1,69 +1,55 @@
 // How a Node answers for the VMs that are leaving its host, until another host announces them.
+#include <algorithm>
+
 #include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
-namespace {
-
-constexpr int kEagerRepeats = 10;  // of such news, one a tick. Then it is repeated once in as many ticks
-
-}  // namespace
 
 void Node::depart(const Resident& vm, Time now) {
   directory_.release(vm);
   for (const AddressKey& key : vm.keys) {
-    const Directory::Dossier* known = directory_.dossier(key);
-    if (known == nullptr || known->record.host != self_ || known->record.fate != VmFate::kRunning) continue;
-    directory_.note_departed(known->record);
-    departures_[key] = 0;
-    tell_of_departure(*known, now);
+    const AddressRecord* known = directory_.find(key);
+    if (known != nullptr && known->host == self_) directory_.note_leaving(*known, Stage::kDeparted, now);
+    has_missing_vm_ |= known != nullptr && known->is_awaited();
   }
-}
-
-void Node::resume_departure(const AddressRecord& record) {
-  AddressRecord running = record;
-  running.fate = VmFate::kRunning;
-  directory_.note_departed(running);
-  if (record.fate == VmFate::kDead) directory_.note_missing(running, record.since);
-  departures_[record.key] = 0;
 }
 
 std::vector<AddressRecord> Node::departures() const {
-  std::vector<AddressRecord> records;
-  for (const auto& [key, ticks] : departures_) {
-    const Directory::Dossier* vm = directory_.dossier(key);
-    if (vm == nullptr || !vm->departed) continue;
-    AddressRecord& record = records.emplace_back(vm->record);
-    if (vm->missing_since) std::tie(record.fate, record.since) = std::pair(VmFate::kDead, *vm->missing_since);
-  }
+  std::vector<AddressRecord> records = directory_.hosted();
+  std::erase_if(records,
+                [&](const AddressRecord& record) { return !directory_.dossier(record.key)->departed; });
   return records;
 }
 
 void Node::process_ended(const AddressRecord& record, Time now) {
   if (!directory_.dossier(record.key)->departed)
     return directory_.end({{record.key}, record.incarnation, record.anchor}, VmFate::kDead, now);
-  directory_.note_missing(record, now);
-  departures_[record.key] = 0;
-  tell_of_departure(*directory_.dossier(record.key), now);
+  directory_.note_leaving(record, Stage::kMissing, now);
+  has_missing_vm_ = true;
 }
 
-void Node::tell_of_departure(const Directory::Dossier& vm, Time now) {
-  const DatagramKind kind = vm.missing_since ? DatagramKind::kMissing : DatagramKind::kDeparted;
-  for (const Endpoint& host : detector_.reachable())
-    send(kind, host, now, {.records = {vm.record}}, bridge_to(host, now));
+// Under the default tenant, each host has a record of its own for the address.
+void Node::look_for_restore(const AddressRecord& record, Time now) {
+  const auto is_its_next = [&](const Directory::Dossier* other) {
+    return other->record.incarnation == record.incarnation && other->record.fate == VmFate::kRunning &&
+           !other->record.is_awaited();
+  };
+  has_missing_vm_ = true;
+  if (std::ranges::any_of(directory_.with_address(record.key.address), is_its_next)) {
+    directory_.end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
+  } else if (now >= directory_.dossier(record.key)->learned + record.time_to_restore()) {
+    process_ended(record, now);
+  }
 }
 
-// Nobody answers such news, so it is repeated until the VM is announced or given up.
-void Node::repeat_departures(Time now) {
-  for (auto next = departures_.begin(); next != departures_.end();) {
-    const Directory::Dossier* vm = directory_.dossier(next->first);
-    if (vm != nullptr && vm->missing_since && now >= *vm->missing_since + kDepartureGrace)
-      directory_.give_up_for_dead({{next->first}, vm->record.incarnation, {}}, *vm->missing_since);
-    if (vm == nullptr || !vm->departed) {
-      next = departures_.erase(next);
-      continue;
-    }
-    const int ticks = ++next++->second;
-    if (ticks < kEagerRepeats || ticks % kEagerRepeats == 0) tell_of_departure(*vm, now);
+void Node::give_up_missing_vms(Time now) {
+  has_missing_vm_ = false;
+  for (const AddressRecord& record : departures()) {
+    if (record.is_awaited()) look_for_restore(record, now);
+    const std::optional<Time> since = directory_.dossier(record.key)->missing_since;
+    has_missing_vm_ |= since.has_value();
+    if (since && now >= *since + kDepartureGrace)
+      directory_.give_up_for_dead({{record.key}, record.incarnation, {}}, *since);
   }
 }
 

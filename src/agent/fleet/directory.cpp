@@ -9,6 +9,7 @@ constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is
 // Two hosts can both have a VM, if the one that it left was never told. They overrule each other this often,
 // which leaves the last word with the later one.
 constexpr int kMostDefences = 4;
+constexpr size_t kLatestLookedAt = 32;   // entries of the log, for fresh deaths
 constexpr Time kClearlyOlder = 20ms;     // more than the error of an age that has come from another host
 constexpr Time kLatestNews = 5s;         // of those that come before a verdict, with the time for their news
 constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other VM is younger
@@ -71,16 +72,33 @@ void Directory::give_up_for_dead(const Resident& vm, Time since) {
   conclude(vm, VmFate::kDead, since, kVanished);
 }
 
-void Directory::revise(const AddressKey& key, VmFate fate, Time now) {
+void Directory::revise(const AddressKey& key, VmFate fate, Time now, const Anchor& mark) {
   AddressRecord record = *find(key);
   ++record.version;
   record.fate = fate;
   record.since = now;
-  record.anchor = {};
+  record.host = self_;
+  record.anchor = mark;
   store(record, true, now);
 }
 
+void Directory::announce_host(const Address& address, Time now) {
+  const AddressKey key{kHostsTenant, address};
+  const AddressRecord* known = find(key);
+  const bool is_here = address == self_.endpoint.address;
+  const bool says_here =
+      known != nullptr && known->host.boot == self_.boot && known->host.endpoint.address == address;
+  if (known == nullptr || is_here != says_here) describe_host(address, 0ms, now);
+}
+
+void Directory::describe_host(const Address& address, Time pause, Time now) {
+  const AddressKey key{kHostsTenant, address};
+  const uint64_t version = (find(key) == nullptr ? 0 : find(key)->version) + 1;
+  store({key, version, static_cast<uint64_t>(pause.count()), VmFate::kRemoved, now, self_, {}}, true, now);
+}
+
 void Directory::merge(const AddressRecord& record, Time now) {
+  if (record.stage != Stage::kSettled) return take_notice(record, now);
   const auto found = dossiers_.find(record.key);
   const AddressRecord* known = found == dossiers_.end() ? nullptr : &found->second.record;
   if (known != nullptr && !record.supersedes(*known)) {
@@ -89,7 +107,7 @@ void Directory::merge(const AddressRecord& record, Time now) {
     // An earlier owner's packets may have been in the same queue as this record of it.
     if (record.fate == VmFate::kRunning && record.incarnation != known->incarnation &&
         now - found->second.changed_hands < kLatestNews) {
-      found->second.changed_hands = now;
+      found->second.note_change_of_hands(now);
       changes_.suspect.insert(record.key);
     }
     return keep_death(found->second, record, now);
@@ -122,24 +140,50 @@ void Directory::merge(const AddressRecord& record, Time now) {
   defend(record.key, now);
 }
 
-void Directory::note_departed(const AddressRecord& record) {
-  const auto found = dossiers_.find(record.key);
-  if (found != dossiers_.end() && record.fate == VmFate::kRunning && !found->second.record.supersedes(record))
-    found->second.departed = true;
+void Directory::date_stored_changes(Time now) {
+  for (auto& [key, known] : dossiers_) {
+    if (known.has_had_other_owner && now - known.born > kLongestQueue && now - known.born < kUnknownAge / 2)
+      known.changed_hands = known.born;
+  }
 }
 
-void Directory::note_missing(const AddressRecord& record, Time now) {
-  note_departed(record);
-  const auto found = dossiers_.find(record.key);
-  if (found == dossiers_.end() || found->second.missing_since) return;
-  if (record.fate != VmFate::kRunning || found->second.record.supersedes(record)) return;
-  found->second.missing_since = now;
-  changes_.suspect.insert(record.key);
+void Directory::note_leaving(AddressRecord record, Stage stage, Time now) {
+  record.stage = stage;
+  if (stage == Stage::kMissing) record.since = now;
+  take_notice(record, now);
+}
+
+void Directory::note_delivering(const AddressKey& key, bool delivers) {
+  Dossier& known = dossiers_.at(key);
+  if (std::exchange(known.delivers, delivers) != delivers && known.record.host.boot == self_.boot)
+    changes_.records.push_back(known.notice());
+}
+
+void Directory::take_notice(const AddressRecord& notice, Time now) {
+  const auto found = dossiers_.find(notice.key);
+  if (found == dossiers_.end() || notice.fate != found->second.record.fate ||
+      found->second.record.supersedes(notice))
+    return;
+  if (notice.fate == VmFate::kDead) note_delivering(notice.key, notice.stage == Stage::kDelivering);
+  if (notice.fate != VmFate::kRunning) return;
+  Dossier& known = found->second;
+  const bool goes_missing = notice.stage == Stage::kMissing && !known.missing_since;
+  if (!known.departed) known.departed_by = now;
+  if (std::exchange(known.departed, true) && !goes_missing) return;
+  if (goes_missing) {
+    known.missing_since = notice.since;
+    changes_.suspect.insert(notice.key);
+    index_if_adrift(known);
+  }
+  changes_.records.push_back(known.notice());
+  if (known.record.host.boot == self_.boot) log(known, false);
 }
 
 void Directory::note_heard(const AddressKey& key, Time time) {
-  if (const auto found = dossiers_.find(key); found != dossiers_.end())
-    found->second.heard = std::max(found->second.heard, time);
+  const auto found = dossiers_.find(key);
+  if (found == dossiers_.end()) return;
+  found->second.heard = std::max(found->second.heard, time);
+  index_if_adrift(found->second);
 }
 
 void Directory::note_silenced(const AddressKey& key, Time time) {
@@ -151,13 +195,14 @@ void Directory::note_silenced(const AddressKey& key, Time time) {
 }
 
 void Directory::note_silent(const Endpoint& host, Time since, Time now) {
-  for (auto& [key, known] : dossiers_) {
+  for (const AddressKey& key : keys_naming(host.address)) {
+    Dossier& known = dossiers_.at(key);
     if (!known.displaced || known.displaced->host.endpoint != host) continue;
     if (known.born >= since) {
       note_displaced_died(known, now);
     } else if (since - known.born < kLongestQueue) {
       // The host may have died before, if the last that was heard of it and its VM came out of a queue.
-      known.changed_hands = now;
+      known.note_change_of_hands(now);
       changes_.suspect.insert(key);
     }
   }
@@ -165,7 +210,7 @@ void Directory::note_silent(const Endpoint& host, Time since, Time now) {
 
 // It had died by the time that its successor began.
 void Directory::note_displaced_died(Dossier& dossier, Time now) {
-  AddressRecord death = *std::exchange(dossier.displaced, std::nullopt);
+  AddressRecord death = *std::exchange(dossier.displaced, nullptr);
   death.fate = VmFate::kDead;
   death.since = dossier.born;
   death.version = 0;  // so that it outranks nothing
@@ -173,7 +218,8 @@ void Directory::note_displaced_died(Dossier& dossier, Time now) {
 }
 
 void Directory::adopt(const Endpoint& host) {
-  for (auto& [key, known] : dossiers_) {
+  for (const AddressKey& key : keys_naming(host.address)) {
+    Dossier& known = dossiers_.at(key);
     const bool passed_on = known.logged != 0 && !log_.at(known.logged).for_its_host;
     const bool its = known.record.host.endpoint == host || known.last_host == host ||
                      (known.death && known.death->host.endpoint == host);
@@ -182,74 +228,31 @@ void Directory::adopt(const Endpoint& host) {
 }
 
 void Directory::remind(const Endpoint& host) {
-  for (auto& [key, known] : dossiers_) {
+  for (const AddressKey& key : keys_naming(host.address)) {
+    Dossier& known = dossiers_.at(key);
     if (known.record.host.endpoint.address == host.address && known.logged == 0) log(known, true);
   }
 }
 
-void Directory::drop(const std::function<bool(const AddressRecord&)>& unwanted) {
-  for (auto next = dossiers_.begin(); next != dossiers_.end();) {
-    auto& [key, known] = *next;
-    if (known.death && unwanted(*known.death)) known.death.reset();
-    const auto own = claims_.find(key);
-    if (!unwanted(known.record) || (own != claims_.end() && !own->second.died)) {
-      ++next;
-      continue;
-    }
-    if (own != claims_.end()) claims_.erase(own);
-    log_.erase(known.logged);
-    next = dossiers_.erase(next);
+void Directory::read_log(Message& message, Time now) const {
+  auto latest = log_.rbegin();
+  for (size_t looks = 0; looks < kLatestLookedAt && latest != log_.rend(); ++looks, ++latest) {
+    if (latest->first <= message.after + kRecordsPerMessage ||
+        message.records.size() >= kRecordsPerMessage / 3)
+      break;
+    if (!latest->second.for_its_host && now - latest->second.died < kErrorDue)
+      dossiers_.at(latest->second.key).add_records(message.records);
   }
-}
-
-void Directory::read_log(Message& message) const {
   message.through = log_end_;
   for (auto next = log_.upper_bound(message.after); next != log_.end(); ++next) {
     const Dossier& known = dossiers_.at(next->second.key);
-    if (message.records.size() + (known.death ? 2 : 1) > kRecordsPerMessage) {
+    if (message.records.size() + Dossier::kMostRecords > kRecordsPerMessage) {
       message.through = next->first - 1;
       return;
     }
     if (next->second.for_its_host && known.record.host.endpoint.address != message.to.address) continue;
-    if (known.death) message.records.push_back(*known.death);
-    message.records.push_back(known.record);
+    known.add_records(message.records);
   }
-}
-
-const Directory::Dossier* Directory::dossier(const AddressKey& key) const {
-  const auto found = dossiers_.find(key);
-  return found == dossiers_.end() ? nullptr : &found->second;
-}
-
-const AddressRecord* Directory::find(const AddressKey& key) const {
-  const Dossier* known = dossier(key);
-  return known == nullptr ? nullptr : &known->record;
-}
-
-std::vector<AddressRecord> Directory::select(const std::function<bool(const AddressRecord&)>& wanted) const {
-  std::vector<AddressRecord> records;
-  for (const auto& [key, known] : dossiers_) {
-    if (wanted(known.record)) records.push_back(known.record);
-  }
-  return records;
-}
-
-std::vector<AddressRecord> Directory::everything() const {
-  std::vector<AddressRecord> records;
-  for (const auto& [key, known] : dossiers_) {
-    if (known.death) records.push_back(*known.death);
-    records.push_back(known.record);
-  }
-  return records;
-}
-
-std::vector<AddressRecord> Directory::hosted() const {
-  std::vector<AddressRecord> records;
-  for (const auto& [place, logged] : log_) {
-    const AddressRecord& record = *find(logged.key);
-    if (record.host.boot == self_.boot && record.fate == VmFate::kRunning) records.push_back(record);
-  }
-  return records;
 }
 
 bool Directory::is_dead(const Resident& vm) const {
@@ -299,8 +302,9 @@ void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time no
       (dossier.death->incarnation == death.incarnation ? dossier.death->since <= death.since + kClearlyOlder
                                                        : dossier.death->since > death.since))
     return;
-  dossier.death = death;
-  dossier.changed_hands = now;  // its last packets may have waited in the same queue as this news
+  dossier.death = std::make_shared<AddressRecord>(death);
+  by_host_[death.host.endpoint.address].push_back(death.key);
+  dossier.note_change_of_hands(now);  // its last packets may have waited in the same queue as this news
   dossier.predecessor_died = std::max(dossier.predecessor_died, death.since);
   changes_.suspect.insert(death.key);
   changes_.records.push_back(death);
@@ -331,19 +335,29 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   known.learned = now;
   known.departed = false;
   known.silenced = kNever;
+  known.delivers = false;
   known.is_spent = false;
   known.remains = SocketQuery::State::kRemainsUnknown;
   if (!presumed) known.missing_since.reset();
   if (reused || (record.anchor != kVanished && !presumed)) known.heard = kNever;
   log_.erase(std::exchange(known.logged, 0));
   if (pass_on) log(known, false);
+
+  if (fresh && record.key.tenant == kHostsTenant) ++moves_;
+  if (fresh || last.host.endpoint != record.host.endpoint)
+    by_host_[record.host.endpoint.address].push_back(record.key);
+  if (record.fate == VmFate::kDead) by_death_.emplace(record.since, record.key);
+  by_death_.erase(by_death_.begin(), by_death_.lower_bound({now - kLongestDrain, {}}));
+  hosted_.erase(record.key);
+  if (record.fate == VmFate::kRunning && record.host.boot == self_.boot) hosted_.insert(record.key);
+  index_if_adrift(known);
 }
 
 void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Time now) {
   const AddressRecord& last = dossier.record;
   const bool rebooted = shows_reboot(next, last);
   dossier.born = next.since;
-  dossier.changed_hands = now;
+  dossier.note_change_of_hands(now);
   dossier.displaced.reset();
   // A death that was only presumed is taken back when that VM is announced again.
   if (dossier.death && dossier.death->incarnation == next.incarnation) {
@@ -351,7 +365,7 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
     dossier.predecessor_died = kNever;
   }
   if (last.is_death_on_a_host()) {
-    dossier.death = last;
+    dossier.death = std::make_shared<AddressRecord>(last);
     dossier.predecessor_died = last.since;
   } else if (dossier.missing_since || last.anchor == kVanished) {
     // Release 0.3.0 announces an orchestrator's number unhashed, so this may be the missing VM itself.
@@ -359,7 +373,7 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
       dossier.predecessor_died = dossier.missing_since.value_or(last.since);
   } else if (last.fate == VmFate::kRunning && !dossier.departed && next.since >= last.since) {
     // Unless its host has failed, the last owner may be the same VM, which has been registered anew.
-    dossier.displaced = last;
+    dossier.displaced = std::make_shared<AddressRecord>(last);
     if (rebooted || dossier.reboot.by != kNever) dossier.predecessor_died = next.since;
   }
 }
@@ -367,13 +381,15 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
 // A rebooted host reports its VMs a few at a time. The first report stands for the rest until they come.
 void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
   if (host.boot == self_.boot || std::exchange(last_ended_, host) == host) return;
-  for (auto& [key, known] : dossiers_) {
+  for (const AddressKey& key : keys_naming(host.endpoint.address)) {
+    Dossier& known = dossiers_.at(key);
     if (known.displaced && known.displaced->host == host && now - known.born < kLatestNews)
       note_displaced_died(known, now);
     if (known.record.host != host || known.record.fate != VmFate::kRunning) continue;
     known.reboot = {by, now};
     // One that had left may be running elsewhere, and gets the time to show that.
     if (known.departed) known.missing_since = known.missing_since.value_or(now);
+    index_if_adrift(known);
     changes_.suspect.insert(key);
   }
 }
@@ -381,7 +397,10 @@ void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
 void Directory::log(Dossier& dossier, bool for_its_host) {
   log_.erase(dossier.logged);
   dossier.logged = ++log_end_;
-  log_.emplace(dossier.logged, Logged{dossier.record.key, for_its_host});
+  const AddressRecord& record = dossier.record;
+  const Time died =
+      record.fate == VmFate::kDead ? record.since : dossier.missing_since.value_or(dossier.predecessor_died);
+  log_.emplace(dossier.logged, Logged{record.key, for_its_host, died});
 }
 
 void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now) {
@@ -390,7 +409,7 @@ void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now)
          claim.died ? VmFate::kDead : VmFate::kRunning,
          claim.died.value_or(std::max(claim.born, now - kUnknownAge)), self_, claim.vm.anchor},
         true, now);
-  dossiers_.at(key).departed = claim.departed && !claim.died;
+  if (claim.departed && !claim.died) note_leaving(*find(key), Stage::kDeparted, now);
 }
 
 // True if the latest record is out of date, by what this host knows at first hand. No two hosts go on

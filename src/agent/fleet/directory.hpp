@@ -7,13 +7,27 @@
 //
 // Deaths. The death of an address's last owner is kept beside the record of the next, and is stored and
 // passed on in front of it. So a host learns of the death however soon the VM restarts.
+//
+// Standing. What is known of an address's owner is one of these. A later record starts again from the first
+// column.
+//
+//   Its record   Then                                Standing    Its connections
+//   running                                          kRunning    follow its host's life
+//   running      a notice that it has departed       kDeparted   the same, but it is no sign of that life
+//   running      a notice that it is missing         kMissing    are kept while the address answers
+//   dead         nobody announced it in time         kGivenUp    the same
+//   either       its host's next boot has spoken     kOutlived   the same
+//   dead         its host saw that                   kDead       must each answer for themselves
+//   removed                                          kRemoved    are left alone
+//
+// Cost. No call but `visit` and `date_stored_changes` grows with the size of the directory.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -27,6 +41,8 @@ struct Resident {
   uint64_t incarnation = 0;
   Anchor anchor;
 };
+
+enum class Standing { kRunning, kDeparted, kMissing, kGivenUp, kOutlived, kDead, kRemoved };
 
 enum class Arrival {
   kNew,       // the VM has just started or arrived
@@ -55,23 +71,42 @@ class Directory {
     Time born{};                  // the earliest start that any record of this incarnation has given
     Time changed_hands = kNever;  // the address has had its present owner since this time at the latest
     Time predecessor_died = kNever;
-    std::optional<AddressRecord> death{};      // the predecessor's, if a host has reported it
-    std::optional<AddressRecord> displaced{};  // the predecessor's, if it was still running
-    std::optional<Endpoint> last_host{};       // where the address was before it came to its present host
-    Reboot reboot{};                           // of the VM's host
+    bool has_had_other_owner = false;
+    std::shared_ptr<const AddressRecord> death{};      // the predecessor's, if a host has reported it
+    std::shared_ptr<const AddressRecord> displaced{};  // the predecessor's, if it was still running
+    std::optional<Endpoint> last_host{};  // where the address was before it came to its present host
+    Reboot reboot{};                      // of the VM's host
     bool departed = false;                // the VM is leaving its host, so it is no sign of that host's life
+    Time departed_by = kForever;          // when this agent learned that
     std::optional<Time> missing_since{};  // its process there has ended too
     Time heard = kNever;                  // on any connection, since the record came
     Time silenced = kNever;               // it is dead, and its last packet had come by then
     bool is_spent = false;                // the same, whenever that was
     SocketQuery::State remains = SocketQuery::State::kRemainsUnknown;
-    uint64_t logged = 0;  // its place in the log, or 0
+    bool delivers = false;  // by its host's last word: see check/delivery.hpp
+    uint64_t logged = 0;    // its place in the log, or 0
 
+    [[nodiscard]] bool is_delivering(Time now) const {
+      return delivers && now < record.since + kLongestDrain;
+    }
     // It may be running on a host that has not announced it.
     [[nodiscard]] bool is_adrift() const {
-      return missing_since || record.anchor == kVanished || reboot.by != kNever;
+      return standing() >= Standing::kMissing && standing() <= Standing::kOutlived;
     }
+    void note_change_of_hands(Time now) {
+      changed_hands = now;
+      has_had_other_owner = true;
+    }
+    [[nodiscard]] Standing standing() const;
+    [[nodiscard]] AddressRecord notice() const;  // of its departure, or of its delivery if it is dead
+    // Adds what another directory must merge to know as much. That is kMostRecords at most.
+    void add_records(std::vector<AddressRecord>& records) const;
+    [[nodiscard]] bool names(const Address& host) const;
+
+    static constexpr size_t kMostRecords = 3;
   };
+
+  using Dossiers = std::vector<const Dossier*>;
 
   explicit Directory(const HostBoot& self) : self_(self) {}
 
@@ -82,19 +117,27 @@ class Directory {
   // An anchor of kExited goes into the record.
   void end(const Resident& vm, VmFate fate, Time since);
   void give_up_for_dead(const Resident& vm, Time since);
-  // Changes the fate of a VM that has left. Only for a host with no fleet: it could outrank the VM's arrival.
-  void revise(const AddressKey& key, VmFate fate, Time now);
+  // Changes the fate of a VM that no host answers for.
+  void revise(const AddressKey& key, VmFate fate, Time now, const Anchor& mark = {});
 
+  // Says where this host is, which has or had that address.
+  void announce_host(const Address& address, Time now);
+  // The same even if that is known. See kHostsTenant.
+  void describe_host(const Address& address, Time pause, Time now);
+
+  // A notice takes effect if it is of the VM's latest record, and lasts until a later one comes.
   void merge(const AddressRecord& record, Time now);
-  // These two take effect if `record` is the VM's latest, and last until a later one comes.
-  void note_departed(const AddressRecord& record);
-  void note_missing(const AddressRecord& record, Time now);
+  // Call it after merging what an earlier agent stored, whose news of changes of owner is not new.
+  void date_stored_changes(Time now);
+  // Gives notice of a VM that the record places here.
+  void note_leaving(AddressRecord record, Stage stage, Time now);
   void note_heard(const AddressKey& key, Time time);
   // `time` may be kNever.
   void note_silenced(const AddressKey& key, Time time);
   void note_remains(const AddressKey& key, SocketQuery::State remains) {
     dossiers_.at(key).remains = remains;
   }
+  void note_delivering(const AddressKey& key, bool delivers);
   // `host` has been silent since `since`, so it has not handed over the addresses that were taken after that.
   void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They
@@ -102,21 +145,33 @@ class Directory {
   void adopt(const Endpoint& host);
   // Logs the records of `host` for it alone, which has restarted and may have lost them.
   void remind(const Endpoint& host);
-  void drop(const std::function<bool(const AddressRecord&)>& unwanted);
+  // Forgets what has ended before `time` on the next few hosts. So many `calls` reach every host.
+  void drop_old(Time time, size_t calls);
+  // Forgets the VMs that ran on it.
+  void drop_host(const Endpoint& host);
 
-  // Fills in an update for `message.to`, from `message.after` on.
-  void read_log(Message& message) const;
+  // Fills in an update for `message.to`, from `message.after` on. Fresh deaths go ahead of a backlog.
+  void read_log(Message& message, Time now) const;
   [[nodiscard]] uint64_t log_end() const { return log_end_; }
 
   [[nodiscard]] const Dossier* dossier(const AddressKey& key) const;
   [[nodiscard]] const AddressRecord* find(const AddressKey& key) const;
-  [[nodiscard]] std::vector<AddressRecord> select(
-      const std::function<bool(const AddressRecord&)>& wanted) const;
-  // What another directory must merge to equal this one.
-  [[nodiscard]] std::vector<AddressRecord> everything() const;
+  // The record of the host that has moved from there, if no other is known to have come.
+  [[nodiscard]] const AddressRecord* move_from(const Address& address) const;
+  // Of all tenants.
+  [[nodiscard]] Dossiers with_address(const Address& address) const;
+  // Those whose latest record is of a host at that address.
+  [[nodiscard]] Dossiers on_host(const Address& host) const;
+  // The addresses whose owners have died within kLongestDrain, and have no successor.
+  [[nodiscard]] std::vector<AddressKey> vacant(Time now) const;
+  // Forgets those that were heard only before `time`.
+  Dossiers adrift_and_heard_since(Time time);
+  // Shows `most` dossiers from `from` on, and returns where to go on, unless that was the last.
+  std::optional<AddressKey> visit(const std::function<void(const Dossier&)>& show,
+                                  const AddressKey& from = {}, size_t most = SIZE_MAX) const;
   // The running VMs that this host answers for.
   [[nodiscard]] std::vector<AddressRecord> hosted() const;
-  [[nodiscard]] size_t size() const { return dossiers_.size(); }
+  [[nodiscard]] size_t size() const { return dossiers_.size() - moves_; }
   // By the word of a host that saw it, and not by a guess of another.
   [[nodiscard]] bool is_dead(const Resident& vm) const;
   // Two hosts use the address, and the record is about the other's VM.
@@ -136,17 +191,22 @@ class Directory {
     bool called_off = false;     // its migration, so what dies on another host is a copy
     bool yielded = false;        // to a younger VM, until that withdraws
   };
-  struct KeyHash {
-    size_t operator()(const AddressKey& key) const noexcept {
-      return std::hash<std::string_view>()({reinterpret_cast<const char*>(&key), sizeof key});
+  struct ByAddress {
+    bool operator()(const AddressKey& one, const AddressKey& other) const {
+      return std::tie(one.address, one.tenant) < std::tie(other.address, other.tenant);
     }
   };
   struct Logged {
     AddressKey key;
     bool for_its_host;  // and no other
+    Time died;          // its VM or the one before, or kNever
   };
 
   [[nodiscard]] bool of_another_boot(const AddressRecord& record) const;
+  [[nodiscard]] std::vector<AddressKey> keys_naming(const Address& host) const;
+  void drop(const Address& host, const std::function<bool(const AddressRecord&)>& unwanted);
+  void take_notice(const AddressRecord& notice, Time now);
+  void index_if_adrift(const Dossier& dossier);
   void conclude(const Resident& vm, VmFate fate, Time since, const std::optional<Anchor>& mark);
   void keep_death(Dossier& dossier, const AddressRecord& death, Time now);
   void store(const AddressRecord& record, bool pass_on, Time now);
@@ -159,7 +219,14 @@ class Directory {
   void defend(const AddressKey& key, Time now);
 
   HostBoot self_;
-  std::unordered_map<AddressKey, Dossier, KeyHash> dossiers_;
+  std::map<AddressKey, Dossier, ByAddress> dossiers_;
+  // The indexes. Each but the first may also have keys that no longer belong there.
+  std::set<AddressKey> hosted_;
+  std::map<Address, std::vector<AddressKey>> by_host_;  // that a dossier names
+  std::set<std::pair<Time, AddressKey>> by_death_;
+  std::set<AddressKey> heard_adrift_;
+  Address last_dropped_;  // of the hosts
+  size_t moves_ = 0;      // dossiers of kHostsTenant
   std::map<AddressKey, OwnClaim> claims_;
   std::map<uint64_t, Logged> log_;
   std::set<uint64_t> twins_;  // boots that have shown themselves alive at this host's address

@@ -2,6 +2,7 @@
 
 #include "base/files.hpp"
 #include "sockets/options.hpp"
+#include "sockets/routes.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -26,29 +27,40 @@ uint64_t this_boot() {
 
 }  // namespace
 
-std::string read_key(const std::filesystem::path& file) {
+std::string read_key(const std::filesystem::path& file, const char* setting) try {
   using std::filesystem::perms;
   if (!std::filesystem::is_regular_file(file)) {
     base::fail(
-        "fleet.key_file: {0} is not a file. Make it with (umask 077; head -c 32 /dev/urandom > {0}), "
+        "{0} is not a file. Make it with (umask 077; head -c 32 /dev/urandom > {0}), "
         "and copy it to every host",
         file.native());
   }
   if ((std::filesystem::status(file).permissions() & perms::others_all) != perms::none) {
-    base::fail("fleet.key_file: {0} is open to every user. Run chmod 600 {0}", file.native());
+    base::fail("{0} is open to every user. Run chmod 600 {0}", file.native());
   }
   std::string material = base::read_file(file);
   if (material.size() < Secret::kLeastBytes) {
-    base::fail("fleet.key_file: {} has {} bytes, and a key needs {}", file.native(), material.size(),
-               Secret::kLeastBytes);
+    base::fail("{} has {} bytes, and a key needs {}", file.native(), material.size(), Secret::kLeastBytes);
   }
   return material;
+} catch (const std::exception& error) {
+  base::fail("{}: {}", setting, error.what());
+}
+
+std::set<Address> own_addresses() {
+  std::set<Address> addresses;
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const sockets::Subnet& subnet : sockets::own_subnets(family)) {
+      if (!subnet.address.is_loopback()) addresses.insert(subnet.address);
+    }
+  }
+  return addresses;
 }
 
 FleetIdentity::FleetIdentity(const FleetSettings& settings)
     : alone(settings.listen.empty()),
       self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
-      secret(settings.key),
+      secret(settings.key, settings.second_key),
       patience(settings.partition_ms == "never" ? kGreatestAge : Time(std::stoul(settings.partition_ms))) {
   if (alone && !settings.peers.empty()) base::fail("fleet.peers is set, so fleet.listen must be too");
   for (const std::string& peer : settings.peers) {

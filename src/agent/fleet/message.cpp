@@ -25,8 +25,12 @@ struct FieldWriter {
   void operator()(const Values&... values) {
     (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
   }
+  void seven_bytes(uint64_t number) {
+    bytes.append(reinterpret_cast<const char*>(&number), sizeof number - 1);
+  }
   void age(Time span) { (*this)(span); }
   void moment(Time time) { (*this)(now - time); }
+  void flags(bool low, bool high) { (*this)(static_cast<uint8_t>((low ? 1 : 0) | (high ? 2 : 0))); }
 
   Time now;
   std::string bytes{};
@@ -37,6 +41,7 @@ struct FieldReader {
   void operator()(Values&... values) {
     (take(&values, sizeof values), ...);
   }
+  void seven_bytes(uint64_t& number) { take(&number, sizeof number - 1); }
   void age(Time& span) {
     (*this)(span);
     valid = valid && span >= -kGreatestAge && span <= kGreatestAge;
@@ -45,6 +50,12 @@ struct FieldReader {
     Time span{};
     age(span);
     if (valid) time = now - span;
+  }
+  void flags(bool& low, bool& high) {
+    uint8_t byte = 0;
+    (*this)(byte);
+    low = (byte & 1) != 0;
+    high = (byte & 2) != 0;
   }
   void take(void* value, size_t size) {
     valid = valid && size <= bytes.size();
@@ -67,7 +78,9 @@ void record_fields(auto& stream, auto& record) {
   stream(record.key.tenant, record.key.address.bytes, record.version, record.incarnation, record.fate);
   stream.moment(record.since);
   endpoint_fields(stream, record.host.endpoint);
-  stream(record.host.boot, record.anchor.pid, record.anchor.started);
+  stream(record.host.boot, record.anchor.pid);
+  stream.seven_bytes(record.anchor.started);
+  stream(record.stage);
 }
 
 void report_fields(auto& stream, auto& report) {
@@ -85,7 +98,9 @@ void query_fields(auto& stream, auto& query) {
   stream(query.state, query.tenant, query.incarnation, query.peer_incarnation);
   endpoint_fields(stream, query.flow.local);
   endpoint_fields(stream, query.flow.remote);
-  stream(query.unacknowledged, query.expected, query.is_unconfirmed, query.cookie);
+  stream(query.unacknowledged, query.expected);
+  stream.flags(query.is_unconfirmed, query.is_delivering);
+  stream(query.cookie);
   stream.age(query.asked);
 }
 
@@ -102,7 +117,7 @@ std::vector<AddressRecord> read_records(FieldReader& reader) {
   while (reader.valid && !reader.bytes.empty()) {
     AddressRecord record;
     record_fields(reader, record);
-    reader.valid = reader.valid && record.fate <= VmFate::kDead;
+    reader.valid = reader.valid && record.fate <= VmFate::kDead && record.stage <= Stage::kDelivered;
     if (reader.valid) records.push_back(record);
   }
   return records;
@@ -110,20 +125,23 @@ std::vector<AddressRecord> read_records(FieldReader& reader) {
 
 }  // namespace
 
-Secret::Secret(std::string_view material) {
+Secret::Secret(std::string_view material, std::string_view second) : keys_(second.empty() ? 1 : 2) {
   if (sodium_init() < 0) base::fail("cannot start libsodium");
-  crypto_generichash(key_.data(), key_.size(), raw(material), material.size(), nullptr, 0);
+  for (Key& key : keys_) {
+    crypto_generichash(key.data(), key.size(), raw(material), material.size(), nullptr, 0);
+    material = second;
+  }
 }
 
-Secret::Tag Secret::tag(std::string_view bytes) const {
+Secret::Tag Secret::tag(std::string_view bytes, const Key& key) {
   Tag tag{};
   crypto_generichash(reinterpret_cast<unsigned char*>(tag.data()), tag.size(), raw(bytes), bytes.size(),
-                     key_.data(), key_.size());
+                     key.data(), key.size());
   return tag;
 }
 
 std::string Secret::seal(std::string bytes) const {
-  const Tag made = tag(bytes);
+  const Tag made = tag(bytes, keys_[0]);
   bytes.append(made.data(), made.size());
   return bytes;
 }
@@ -131,8 +149,10 @@ std::string Secret::seal(std::string bytes) const {
 std::optional<std::string_view> Secret::open(std::string_view sealed) const {
   if (sealed.size() < sizeof(Tag)) return std::nullopt;
   const std::string_view bytes = sealed.substr(0, sealed.size() - sizeof(Tag));
-  if (sodium_memcmp(tag(bytes).data(), sealed.data() + bytes.size(), sizeof(Tag)) != 0) return std::nullopt;
-  return bytes;
+  for (const Key& key : keys_) {
+    if (sodium_memcmp(tag(bytes, key).data(), sealed.data() + bytes.size(), sizeof(Tag)) == 0) return bytes;
+  }
+  return std::nullopt;
 }
 
 uint64_t hash_of(std::string_view bytes) {
@@ -175,13 +195,10 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
     case kSync:
       break;
     case kUpdate:
-    case kMissing:
-    case kDeparted:
     case kRecords:
       message.records = read_records(reader);
       break;
     case kRoster:
-    case kAlarm:
     case kInquiry:
       while (more()) endpoint_fields(reader, message.hosts.emplace_back());
       if (message.kind == kInquiry && message.hosts.size() > kHostsPerInquiry) return std::nullopt;

@@ -1,9 +1,9 @@
 // The datagrams that agents exchange. Each ends in a keyed BLAKE2b hash of the rest. Numbers are
 // little-endian.
 //
-// The formats are stable, so that a fleet can be upgraded one host at a time. A kind's number and layout
-// never change. Anything new takes a new kind, which an agent that does not know it ignores, and no verdict
-// that the older kinds can carry may depend on it.
+// A kind's number and layout never change, and a number that has fallen out of use (0x0501, 0x0802, 0x0903)
+// is not given again. An agent ignores a kind that it does not know. So a fleet can be upgraded one host at a
+// time.
 #pragma once
 
 #include <array>
@@ -25,22 +25,26 @@ inline constexpr size_t kQueriesPerMessage = 12;
 inline constexpr size_t kLargestDatagram = 1232;
 
 enum class DatagramKind : uint16_t {
-  kAnswer = 0x0001,    // to the next three
-  kHail = 0x0101,      // says nothing but the header
-  kSync = 0x0201,      // asks for a kRoster if the digests differ
-  kUpdate = 0x0301,    // `records`: the sender's log between `after` and `through`
-  kRoster = 0x0401,    // `hosts` that the sender can reach
-  kAlarm = 0x0501,     // `hosts` that have stopped answering the sender
-  kInquiry = 0x0602,   // about `hosts`. `after` is the sender's clock
-  kReport = 0x0702,    // `reports` in answer, with the inquiry's `after`
-  kMissing = 0x0802,   // `records` of VMs that have left the sender, and whose processes there have ended
-  kDeparted = 0x0903,  // `records` of VMs that are leaving the sender
+  kAnswer = 0x0001,  // to the next three
+  kHail = 0x0101,    // says nothing but the header
+  kSync = 0x0201,    // asks for a kRoster if the digests differ
+  kUpdate = 0x0301,  // `records`: the sender's log between `after` and `through`
+  kRoster =
+      0x0401,  // `hosts` that the sender can reach, in order, with `after` more before and `through` behind
+  kInquiry = 0x0602,  // about `hosts`. `after` is the sender's clock, and `through` a Concern
+  kReport = 0x0702,   // `reports` in answer, with the inquiry's `after`. `through` is a Load
   kSightings =
       0x0a03,         // `sightings` of VMs on the hosts of an inquiry, with its `after`, or with 0 if unasked
   kQueries = 0x0b04,  // `queries` about single connections, or the replies
   kPlacing =
       0x0c04,  // `sightings` of VMs whose records the sender may have missed, with the versions that it has
   kRecords = 0x0d04,  // `records` that the addressee may lack. They cover nothing of the sender's log
+};
+
+enum class Concern : uint64_t {
+  kRoutine,
+  kAlarm,
+  kTrial,  // the inquirer has connections at stake
 };
 
 struct Message {
@@ -79,7 +83,8 @@ class Secret {
   static constexpr size_t kLeastBytes = 32;
   using Tag = std::array<char, 16>;
 
-  explicit Secret(std::string_view material);
+  // What is sealed with `second` is accepted too, so that hosts can change keys one at a time.
+  explicit Secret(std::string_view material, std::string_view second = {});
 
   // Appends a tag.
   [[nodiscard]] std::string seal(std::string bytes) const;
@@ -87,9 +92,11 @@ class Secret {
   [[nodiscard]] std::optional<std::string_view> open(std::string_view sealed) const;
 
  private:
-  [[nodiscard]] Tag tag(std::string_view bytes) const;
+  using Key = std::array<unsigned char, 32>;
 
-  std::array<unsigned char, 32> key_{};
+  static Tag tag(std::string_view bytes, const Key& key);
+
+  std::vector<Key> keys_;
 };
 
 // The same on every host and in every release.

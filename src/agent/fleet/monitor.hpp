@@ -2,33 +2,25 @@
 // news with the other hosts, notices hosts that fall silent, and resets the local sockets whose peers are
 // gone.
 //
-// One thread probes and reads datagrams, each VM has a thread that sweeps its sockets, and another writes the
-// state files. Calls return at once and take effect in order: none waits for a VM, a disk or the log.
+// One thread probes and reads datagrams, and the VMs' sockets are swept on others: see check/sweeper.hpp.
+// Calls return at once and take effect in order: none waits for a VM, a disk or the log.
 #pragma once
 
-#include <sys/types.h>
-
-#include <cstdint>
-#include <filesystem>
-#include <functional>
-#include <map>
-#include <memory>
+#include <mutex>
 #include <nlohmann/json.hpp>
-#include <string>
-#include <vector>
+#include <thread>
 
-#include "sockets/flow.hpp"
+#include "agent/fleet/anchors.hpp"
+#include "agent/fleet/check/overhearer.hpp"
+#include "agent/fleet/check/sweeper.hpp"
+#include "agent/fleet/identity.hpp"
+#include "agent/fleet/node.hpp"
+#include "agent/fleet/store.hpp"
+#include "agent/fleet/strangers.hpp"
+#include "agent/fleet/transport.hpp"
+#include "base/jobs.hpp"
 
 namespace nearwire::fleet {
-
-struct FleetSettings {
-  std::string listen;              // ADDRESS:PORT at which other hosts reach this one. Empty: no other hosts
-  std::vector<std::string> peers;  // some other hosts' `listen`; the rest are learnt from them
-  std::string key;                 // the fleet's shared secret, at least 32 bytes
-  std::string partition_ms =
-      "1400";                // how long a host may be silent before connections are reset, or "never"
-  std::string own_tenant{};  // the one that this host's containers have by default: see strangers.hpp
-};
 
 struct MonitoredVm {
   std::string name;
@@ -38,6 +30,7 @@ struct MonitoredVm {
   int netns = -1;          // a descriptor, which the CrashMonitor duplicates
   pid_t pid = 0;           // the VM has crashed when this process ends. 0: only `remove` can say so
   uint64_t admission = 0;  // tells this registration from an earlier one of the same run
+  Forward forward{};       // in place of `netns`, for a VM with a kernel of its own
 };
 
 enum class Exit {
@@ -48,6 +41,8 @@ enum class Exit {
   kCrashed,       // its host has said so
 };
 
+// Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, the
+// overhearing thread, or a step of a VM's check. Nothing that is done under it can block.
 class CrashMonitor {
  public:
   // Called on the CrashMonitor's thread once a VM's process has ended and the fleet has its verdict: it has
@@ -58,20 +53,25 @@ class CrashMonitor {
   // The incarnations of the VMs that the last agent had, each with its `pid`, or 0 if it has departed.
   using Registered = std::multimap<uint64_t, pid_t>;
 
-  // `memfd` passes from each worker to the next, or is -1. Throws if a setting is wrong or the port is taken.
-  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
+  // The folder must be in memory. Throws if a setting is wrong or the port is taken.
+  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
                const Registered& registered, Gone gone);
   ~CrashMonitor();
 
   // The VM has started or arrived here, or its departure was rolled back.
-  void add(const MonitoredVm& vm);
+  void add(const MonitoredVm& vm) { add(vm, Arrival::kNew, false); }
   // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
-  void restore(const MonitoredVm& vm, bool departed);
+  void restore(const MonitoredVm& vm, bool departed) { add(vm, Arrival::kRestored, departed); }
   // Call it once all are restored. It looks at the connections that may have missed a ruling meanwhile.
   void resume();
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
+  // The departed VM is about to be dumped. Its partners wait for `limit`, whatever becomes of its process and
+  // this host. With 0, the end of its process counts again.
+  void await_restore(const std::string& name, Time limit);
+  // The records of such VMs, on any host.
+  [[nodiscard]] std::vector<AddressRecord> awaited() const;
   // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched. A
   // crash still counts for one that has departed and been removed, while no other host has announced it.
   bool remove(const std::string& name, Exit exit);
@@ -87,18 +87,79 @@ class CrashMonitor {
   // Whether a running VM, on any host, has one of these addresses.
   [[nodiscard]] bool has_owner(const MonitoredVm& vm) const;
 
+  // The callbacks of a Sweeper, which may be inside the VM.
+  Ruling rule(const std::string& name, const AddressKey& peer, Time heard);
+  void relay(const std::string& name, std::vector<SocketQuery> queries);
+
   // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
   void introduce(const std::vector<sockets::Endpoint>& hosts);
-  // Waits a moment for dead VMs' sockets to be reset and the state files to be written, before an orderly
-  // stop.
+  // See Node for these two.
+  void announce_pause(Time length);
+  void retire(const Address& host);
+  // Waits a moment for dead VMs' sockets to be reset, before an orderly stop.
   void flush();
 
   // Counters and the fleet's size, for `nearwire status`. All values are numbers.
   [[nodiscard]] nlohmann::json status() const;
+  // Their addresses.
+  [[nodiscard]] std::vector<std::string> other_hosts() const;
 
  private:
-  class Workings;
-  std::unique_ptr<Workings> workings_;
+  struct WatchedVm : LocalVm {
+    uint64_t admission;
+    Time seen_alive;  // before this worker began to watch its process
+    bool is_host;
+    bool is_being_dumped = false;
+  };
+
+  void add(const MonitoredVm& vm, Arrival arrival, bool departed);
+  void run();
+  std::vector<AddressRecord> hosted(const Resident& vm);
+  std::vector<AddressKey> let_go(const Resident& vm);
+  void note_heard_alone(const AddressKey& peer, Time heard);
+  void commit();
+  void receive();
+  void await_datagrams();
+  void await_tick(Time due);
+  void tick();
+  void watch_anchors();
+  void note_crash(const std::string& name, Time seen_alive);
+  void silence_unwatched(const MonitoredVm& vm, Time seen_alive);
+  void anchor_ended(const Anchor& anchor, Time seen_alive);
+  void note_end(const Anchor& anchor);
+  void index_if_awaited(const AddressKey& key);
+  void give_up_unclaimed(Time now);
+  void overheard(const std::string& name, const std::set<Address>& senders, Time time);
+
+  const FleetIdentity identity_;
+  const Gone gone_;
+  std::optional<FleetSockets> transport_;
+
+  mutable std::mutex mutex_;  // over the next nine, and the calls that change the sweeper
+  Node node_;
+  Strangers strangers_;
+  Store store_;
+  std::map<std::string, WatchedVm> vms_;
+  std::map<std::string, bool> ended_;     // those whose processes have, and whether unseen, until reported
+  std::map<std::string, Resident> left_;  // departed and removed, until another host announces them
+  // Since when each record has been of a departed VM that is not registered, by its key and version.
+  std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
+  std::set<AddressKey> awaited_;
+  Time next_tick_ = kForever;  // as last given to the timer
+  bool has_resumed_ = false;   // until then, VMs that died unseen have yet to be restored
+  const Time inherited_watch_ = store_.last_pulse();
+  std::future<std::set<Address>> own_addresses_ = base::JobQueue().start(own_addresses);
+  std::set<pid_t> found_ended_;  // at this worker's start
+
+  asio::io_context loop_;
+  asio::steady_timer tick_timer_{loop_};
+  bool tick_awaited_ = false;
+  asio::posix::stream_descriptor readable_{loop_};
+  Anchors anchors_{loop_, std::bind_front(&CrashMonitor::anchor_ended, this),
+                   std::bind_front(&Store::save_pulse, &store_)};
+  Sweeper sweeper_{std::bind_front(&CrashMonitor::rule, this), std::bind_front(&CrashMonitor::relay, this)};
+  Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&CrashMonitor::overheard, this)};
+  std::jthread thread_;
 };
 
 }  // namespace nearwire::fleet

@@ -6,23 +6,19 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr Time kCatchingUp = 500ms;         // after a partition, until the records are up to date
-constexpr Time kSync = 1s;                  // between two comparisons of rosters, each with the next host
+constexpr Time kSync = 1s;                  // between two comparisons of rosters
 constexpr Time kJoining = 2s;               // a new agent syncs at each tick for so long, in case of loss
-constexpr Time kRollCall = 2s;              // between two checks that the watched hosts have agents
-constexpr Time kForgetting = 1min;          // between two searches for records that are too old
+constexpr Time kForgetting = 1min;          // in which all records are searched for those that are too old
 constexpr Time kLongestChallenging = 3min;  // a new agent looks into the changes of owner that are younger
 constexpr Time kGapMemory = 30s;            // after missed news, a new address may have had an earlier owner
-constexpr Time kStrangerSweep = 500ms;      // between two sweeps for such addresses
 constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing that follows each sign of life
 // Between two looks at the connections to a silent host.
 constexpr Time kLeastRevisit = 1s;
 constexpr Time kMostRevisit = 1min;
-constexpr size_t kFewSilent = 4;
-constexpr Time kPromise = 2s;  // from a crash to its errors
 
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
-  next = now + period - Detector::kTick / 2;
+  next = now + period - kTick / 2;
   return true;
 }
 
@@ -36,41 +32,39 @@ Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoin
       random_(random),
       session_(random_() | 1),
       directory_(self),
-      detector_(self.endpoint),
-      synced_(self.endpoint) {
+      membership_(self.endpoint) {
   set_seeds(seeds);
 }
 
-void Node::set_seeds(const std::vector<Endpoint>& seeds) {
-  for (auto& [host, state] : peers_) state.seed = false;
-  for (const Endpoint& seed : seeds) {
-    if (seed.address != self_.endpoint.address) peer(seed).seed = true;
-  }
-}
-
 void Node::learn(const AddressRecord& record, Time now) {
+  const Address& named = record.host.endpoint.address;
+  if (record.host.boot == self_.boot) leave_address(named, now);
   const AddressRecord* known = directory_.find(record.key);
-  const bool is_news = known == nullptr || record.supersedes(*known);
+  const bool is_news = record.stage == Stage::kSettled && (known == nullptr || record.supersedes(*known));
   directory_.merge(record, now);
   if (!is_news) return;
-  if (detector_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
+  if (record.key.tenant == kHostsTenant) return learn_of_host(record, now);
+  if (membership_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
-  strangers_ |=
-      known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0;
+  if (known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0)
+    effects_.changes.suspect.insert(record.key);
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
-    if (const auto silence = detector_.silence_of(displaced->host.endpoint))
+    if (const auto silence = membership_.silence_of(displaced->host.endpoint))
       directory_.note_silent(displaced->host.endpoint, silence->began, now);
   }
-  if (record.fate != VmFate::kRunning || record.host.endpoint.address == self_.endpoint.address ||
-      record.host.boot == self_.boot)
+  if (record.fate != VmFate::kRunning || named == self_.endpoint.address || record.host.boot == self_.boot)
+    return;
+  if (const AddressRecord* move = directory_.move_from(named);
+      move != nullptr && move->host.boot == record.host.boot && is_ghost(record.host.endpoint))
     return;
   OtherHost& host = peer(record.host.endpoint);
+  membership_.set_greeted(record.host.endpoint, kNever);
   if (host.silent) {
     // The host may be back, unnoticed so far.
     host.silence_from = now;
-    detector_.hurry(host.silence_from + Detector::kTick);
+    membership_.hurry(host.silence_from + kTick);
   }
-  if (host.silent || detector_.pressed(record.host.endpoint)) effects_.changes.suspect.insert(record.key);
+  if (host.silent || membership_.pressed(record.host.endpoint)) effects_.changes.suspect.insert(record.key);
 }
 
 Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
@@ -81,74 +75,74 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
   const bool crossed = arrival == Arrival::kNew && now - returned_ >= kCatchingUp &&
                        std::ranges::any_of(vm.keys, [&](const AddressKey& key) {
                          const AddressRecord* known = directory_.find(key);
-                         return known != nullptr && detector_.failing(known->host.endpoint);
+                         return known != nullptr && membership_.failing(known->host.endpoint);
                        });
   const Time silence_from = now + (crossed ? patience_ : 0ms);
-  detector_.hurry(std::min(silence_from, now + Detector::kPatience) + Detector::kHeartbeat);
+  membership_.hurry(std::min(silence_from, now + kPatience) + kHeartbeat);
   // A silent host may have had the address, and never have been heard by this agent.
-  strangers_ |=
-      arrival == Arrival::kNew && detector_.worst_presumption() == Presumption::kLost &&
-      std::ranges::any_of(vm.keys, [&](const AddressKey& key) { return directory_.find(key) == nullptr; });
+  if (arrival == Arrival::kNew && membership_.worst_presumption() == Presumption::kLost) {
+    for (const AddressKey& key : vm.keys) {
+      if (directory_.find(key) == nullptr) effects_.changes.suspect.insert(key);
+    }
+  }
   directory_.claim(vm, arrival, now);
   return silence_from;
 }
 
 // Replies are read at each tick, so this one has come since the last.
 void Node::echoed(const Endpoint& host, Time asked, Time now) {
-  detector_.note_round_trip(asked, last_tick_);
-  detector_.note_prompt(host, asked);
+  const bool is_own = own_addresses_.contains(host.address);
+  if (!is_own) membership_.link.note_round_trip(asked, last_tick_);
+  membership_.note_prompt(host, asked);
   const auto found = peers_.find(host);
   if (found == peers_.end()) return;
   found->second.echoed = now;
-  if (detector_.heard(host, std::max(asked, last_tick_))) note_return(host, now);
+  if (membership_.heard(host, std::max(asked, last_tick_), !is_own)) note_return(host, now);
 }
 
 void Node::tick(Time now) {
   if (last_tick_ == kNever || earliest_arrival(now) != now) last_gap_ = last_held_up_ = now;
-  last_tick_due_ = std::clamp(tick_due_, now - Detector::kTick / 2, now);
+  last_tick_due_ = std::clamp(tick_due_, now - kTick / 2, now);
   last_tick_ = now;
+  small_updates_ = 0;
   weigh_sightings(now);
-  const std::vector<Endpoint> watched = detector_.watched();
-  Detector::ProbeRound round = detector_.tick(now);
-  if (now < seeking_until_) seek(round, now);
+  Membership::ProbeRound round = membership_.tick(now);
+  if (now < seeking_until_) seek(now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
-  for (const Endpoint& host : round.hail) send(DatagramKind::kHail, host, now);
-  if (!round.accused.empty()) {
-    ++counters_.alarms;
-    for (const Endpoint& host : detector_.reachable()) {
-      if (!std::ranges::binary_search(round.accused, host))
-        send_hosts(DatagramKind::kAlarm, host, round.accused, now, bridge_to(host, now));
-    }
-  }
-  for (const auto& [witness, hosts] : round.inquiries)
-    send_hosts(DatagramKind::kInquiry, witness, hosts, now);
+  for (const Endpoint& host : round.hail) inquire(host, {}, now);
+  for (const auto& [witness, hosts] : round.inquiries) inquire(witness, hosts, now);
+  for (const Endpoint& witness : round.sampled) inquire(witness, round.tried, now, Concern::kTrial);
+  for (const Endpoint& witness : round.alarmed) inquire(witness, round.accused, now, Concern::kAlarm);
+  if (!round.alarmed.empty()) ++counters_.alarms;
   check_placings(round, now);
   if (!round.pressed.empty()) last_gap_ = now;
   effects_.suspect_all |= round.listen_to_all;
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
+  if (round.is_witness) effects_.overhear_strays_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.pressed.empty()) suspect_vacant_addresses(now);
-  if (!round.judged.empty()) judge(round.judged, watched, now);
+  if (!round.judged.empty()) judge(round.judged, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);
-  repeat_departures(now);
+  give_up_missing_vms(now);
   tell_of_adrift_vms(now);
-  if (strangers_ && due(next_stranger_sweep_, kStrangerSweep, now))
-    effects_.suspect_all = std::exchange(strangers_, false);
   retransmit(now);
+  meet(now);
   started_ = std::min(started_, now);
-  if (due(next_sync_, now - started_ < kJoining ? Detector::kTick : kSync, now)) sync_with_next(now);
-  if (due(next_roll_call_, kRollCall, now)) call_roll(now);
-  if (due(next_forgetting_, kForgetting, now)) forget_old(now);
+  if (!is_overloaded()) {
+    if (due(next_sync_, now - started_ < kJoining ? kTick : kSync, now) && unmet_.empty()) sync_with_any(now);
+    call_roll(due(next_roll_call_, kHeartbeat, now), now);
+  }
+  if (due(next_forgetting_, kSync, now)) forget_old(now);
 }
 
 // Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
 // has old records to forget.
 Time Node::next_tick() const {
-  const bool calm = last_tick_ >= seeking_until_ && awaited_.empty() && departures_.empty() &&
-                    adrift_heard_.empty() && !strangers_ && detector_.calm();
-  const Time rest = !calm ? Detector::kTick : peers_.empty() ? kForgetting : Detector::kHeartbeat;
-  return std::max(last_tick_due_ + rest, last_tick_ + Detector::kTick / 2);
+  const bool calm = last_tick_ >= seeking_until_ && awaited_.empty() && !has_missing_vm_ &&
+                    adrift_heard_.empty() && membership_.calm();
+  const Time rest = !calm ? kTick : peers_.empty() ? kForgetting : kHeartbeat;
+  return std::max(last_tick_due_ + rest, last_tick_ + kTick / 2);
 }
 
 Node::Effects Node::take_effects(Time now) {
@@ -162,40 +156,14 @@ Node::Effects Node::take_effects(Time now) {
   return std::exchange(effects_, {});
 }
 
-std::set<AddressKey> Node::unsettled_addresses() const {
+std::set<AddressKey> Node::unsettled_addresses(Time now) const {
   std::set<AddressKey> keys;
-  const auto is_unsettled = [&](const AddressRecord& record) {
-    const Directory::Dossier& known = *directory_.dossier(record.key);
-    return record.fate == VmFate::kDead || known.predecessor_died != kNever || known.is_adrift() ||
-           detector_.failing(record.host.endpoint);
-  };
-  for (const AddressRecord& record : directory_.select(is_unsettled)) keys.insert(record.key);
-  return keys;
-}
-
-std::set<AddressKey> Node::young_addresses(Time now) const {
-  std::set<AddressKey> keys;
-  const auto is_young = [&](const AddressRecord& record) {
-    return now - directory_.dossier(record.key)->born < kLongestChallenging;
-  };
-  for (const AddressRecord& record : directory_.select(is_young)) keys.insert(record.key);
-  return keys;
-}
-
-size_t Node::mute_hosts() const {
-  return std::ranges::count_if(detector_.mute(), [&](const Endpoint& host) {
-    std::set<AddressKey> vms;
-    add_vms_of({host}, vms);
-    return peers_.at(host).seed || !vms.empty();
+  directory_.visit([&](const Directory::Dossier& known) {
+    if (known.standing() > Standing::kDeparted || known.predecessor_died != kNever ||
+        now - known.born < kLongestChallenging || membership_.failing(known.record.host.endpoint))
+      keys.insert(known.record.key);
   });
-}
-
-Node::OtherHost& Node::peer(const Endpoint& host) {
-  const auto found = peers_.find(host);
-  if (found != peers_.end()) return found->second;
-  detector_.admit(host);
-  awaited_.insert(host);
-  return peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
+  return keys;
 }
 
 void Node::note_return(const Endpoint& host, Time now) {
@@ -209,10 +177,7 @@ void Node::note_return(const Endpoint& host, Time now) {
   catch_up(host, now);
 }
 
-// Every host passes on a silent host's records, since its watchers may have restarted or missed its last
-// news. In a large partition that would hold up all other news, so it is left to the watchers then.
-void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
-  const bool are_few = detector_.unheard_since(kForever).size() <= kFewSilent;
+void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
   partitioned_ = now;
   next_revisit_ = now;
   for (const Endpoint& host : hosts) {
@@ -222,10 +187,8 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
     state.silent = true;
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
-    directory_.note_silent(host, detector_.silence_of(host)->began, now);
-    // A VM that arrives meanwhile then waits for no review.
-    if (are_few) detector_.keep_fresh(host, detector_.silence_of(host)->began + kPromise);
-    if (are_few || std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
+    directory_.note_silent(host, membership_.silence_of(host)->began, now);
+    if (membership_.would_observe(host)) directory_.adopt(host);
   }
 }
 
@@ -234,50 +197,37 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
 void Node::revisit_silent_hosts(Time now) {
   std::vector<Endpoint> hosts;
   Time wait = kMostRevisit;
-  for (const Endpoint& host : detector_.unheard_since(kForever)) {
-    const Time overdue = now - detector_.silence_of(host)->began - patience_;
-    if (overdue >= -Detector::kPatience) hosts.push_back(host);
-    wait = std::min(wait, std::max({kLeastRevisit, overdue / 8, -overdue - Detector::kPatience}));
+  for (const Endpoint& host : membership_.unheard_since(kForever)) {
+    const Time overdue = now - membership_.silence_of(host)->began - patience_;
+    if (overdue >= -kPatience) hosts.push_back(host);
+    wait = std::min(wait, std::max({kLeastRevisit, overdue / 8, -overdue - kPatience}));
   }
-  // Translated addresses were read as the doubt began, and a fresh verdict does not wait to read them again.
-  add_vms_of(hosts, effects_.fell_silent.empty() ? effects_.changes.suspect : effects_.overdue);
+  add_vms_of(hosts, effects_.changes.suspect);
   next_revisit_ = now + wait;
 }
 
 // A failing host may have started a VM at one of them, and been unable to say so.
 void Node::suspect_vacant_addresses(Time now) {
-  const auto is_vacant = [&](const AddressRecord& record) {
-    return record.fate == VmFate::kDead && now - record.since < kLongestChallenging;
-  };
-  for (const AddressRecord& record : directory_.select(is_vacant))
-    effects_.changes.suspect.insert(record.key);
+  for (const AddressKey& key : directory_.vacant(now)) effects_.changes.suspect.insert(key);
 }
 
 void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const {
-  if (hosts.empty()) return;
-  const auto is_theirs = [&](const AddressRecord& record) {
-    return record.fate == VmFate::kRunning && std::ranges::binary_search(hosts, record.host.endpoint);
-  };
-  for (const AddressRecord& record : directory_.select(is_theirs)) keys.insert(record.key);
+  for (const Endpoint& host : hosts) {
+    for (const Directory::Dossier* vm : directory_.on_host(host.address)) {
+      if (vm->record.fate == VmFate::kRunning && vm->record.host.endpoint == host)
+        keys.insert(vm->record.key);
+    }
+  }
 }
 
 void Node::forget_old(Time now) {
-  const std::vector<Endpoint> gone = detector_.unheard_since(now - patience_ - kMemory);
-  directory_.drop([&](const AddressRecord& record) {
-    return record.fate == VmFate::kRunning ? std::ranges::binary_search(gone, record.host.endpoint)
-                                           : record.since < now - kMemory;
-  });
-  for (const Endpoint& host : gone) {
+  directory_.drop_old(now - kMemory, kForgetting / kSync);
+  for (const Endpoint& host : membership_.unheard_since(now - patience_ - kMemory)) {
+    directory_.drop_host(host);
     OtherHost& state = peers_.at(host);
     state.received = 0;
     if (!state.seed) forget(host);
   }
-}
-
-void Node::forget(const Endpoint& host) {
-  detector_.forget(host);
-  awaited_.erase(host);
-  peers_.erase(host);
 }
 
 }  // namespace nearwire::fleet

@@ -6,22 +6,18 @@
 // host, which forwards them unchanged. Each host decides for itself which others are silent.
 //
 // node.cpp has the rounds and the verdicts, and rulings.cpp says what follows for connections. The rest is in
-// receiving.cpp, sending.cpp, sightings.cpp, placing.cpp, departures.cpp and relaying.cpp.
+// hosts.cpp, receiving.cpp, sending.cpp, sightings.cpp, placing.cpp, departures.cpp and relaying.cpp.
 #pragma once
 
 #include <deque>
 #include <random>
+#include <span>
 
-#include "agent/fleet/detector.hpp"
 #include "agent/fleet/directory.hpp"
+#include "agent/fleet/membership.hpp"
 #include "agent/fleet/peer_link.hpp"
 
 namespace nearwire::fleet {
-
-// A new agent looks at its VMs' connections to young addresses one VM after the other. All at once, those
-// sweeps would take every core from the VMs' programs.
-inline constexpr Time kStaggerStep = 6ms;
-inline constexpr Time kLongestStagger = 250ms;
 
 // A VM that an agent has registered.
 struct LocalVm {
@@ -51,10 +47,10 @@ class Node {
     std::vector<Datagram> datagrams;
     std::vector<Endpoint> echoes;  // report each reply with `echoed`
     Directory::Changes changes;
-    std::set<AddressKey> overdue;        // these were suspect before, and their rulings have now changed
-    bool suspect_all = false;            // any socket may have lost its peer
-    std::optional<Time> overhear_until;  // report who sends to this host and its VMs, with `overheard`
-    std::vector<SocketQuery> queries;    // each for the VM here that it is addressed to
+    bool suspect_all = false;                   // any socket may have lost its peer
+    std::optional<Time> overhear_until;         // report who sends to this host and its VMs, with `overheard`
+    std::optional<Time> overhear_strays_until;  // the same, of the VMs that get packets for no connection
+    std::vector<SocketQuery> queries;           // each for the VM here that it is addressed to
     std::vector<Endpoint> fell_silent;
     std::vector<Endpoint> returned;
   };
@@ -71,9 +67,9 @@ class Node {
   };
 
   // `random` must differ each time that an agent starts. `patience` is how long a host or a VM may be silent
-  // before its connections are reset: from Detector::kPatience to kGreatestAge.
+  // before its connections are reset: from kPatience to kGreatestAge.
   Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-       Time patience = Detector::kPatience);
+       Time patience = kPatience);
 
   // Takes in a record that was stored or received.
   void learn(const AddressRecord& record, Time now);
@@ -82,14 +78,20 @@ class Node {
   Time welcome(const Resident& vm, Arrival arrival, Time now);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
-  // Goes on with a departure that an earlier agent stored.
-  void resume_departure(const AddressRecord& record);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
   // is missing: it has crashed, or the news of its arrival is on its way. This host may be out of reach by
   // the time that it can say which, so every host is told now, and asks the VM itself.
   void process_ended(const AddressRecord& record, Time now);
   // The hosts that are asked for the rest of the fleet, and never forgotten.
   void set_seeds(const std::vector<Endpoint>& seeds);
+  // This kernel has them, so its answers from there say nothing of the network.
+  void set_own_addresses(std::set<Address> addresses) { own_addresses_ = std::move(addresses); }
+  // An earlier agent of this boot listened there.
+  void leave_address(const Address& address, Time now);
+  // No host is to count this one's silence for so long. Each call replaces the last.
+  void announce_pause(Time length, Time now);
+  // Has every host forget the one at that address. Throws if it is not known, or answers and has VMs.
+  void retire(const Address& address, Time now);
 
   // `source` is where the datagram came from, which is not its sender if another host has forwarded it.
   void receive(std::string_view datagram, const Endpoint& source, Time now);
@@ -116,23 +118,25 @@ class Node {
   // ruling.
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
   // Those whose connections an earlier agent may not have finished with. Any other news brings its own sweep.
-  [[nodiscard]] std::set<AddressKey> unsettled_addresses() const;
-  // Those of which nothing is known to be wrong, but whose connections it may still have been challenging.
-  [[nodiscard]] std::set<AddressKey> young_addresses(Time now) const;
-  // The records of the VMs that are leaving this host. One that is missing is given as dead since then.
+  [[nodiscard]] std::set<AddressKey> unsettled_addresses(Time now) const;
+  // The records of the VMs that are leaving this host.
   [[nodiscard]] std::vector<AddressRecord> departures() const;
   [[nodiscard]] Directory& directory() { return directory_; }
-  [[nodiscard]] Detector& detector() { return detector_; }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] Membership& membership() { return membership_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] const auto& other_hosts() const { return peers_; }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
   // Those whose kernels answer and whose agents do not. One that is no seed and has no VM may have retired.
   [[nodiscard]] size_t mute_hosts() const;
-  [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
+  // Those that have acknowledged the last `announce_pause`.
+  [[nodiscard]] size_t hosts_told() const;
+  [[nodiscard]] size_t reachable_hosts() const { return membership_.reachable().size(); }
+  [[nodiscard]] bool is_overloaded() const { return membership_.overload.is_on(); }
 
  private:
-  static constexpr Time kUnanswered = 800ms;  // longer than any host goes without a probe
-  static constexpr int kDirectTries = 2;      // after them, copies also go through another host
-  static constexpr int kEagerRetries = 20;    // one a tick. After them the peer's agent counts as down
+  static constexpr int kDirectTries = 2;    // after them, copies also go through another host
+  static constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 
   struct OtherHost {
     PeerLink link;
@@ -145,9 +149,11 @@ class Node {
     uint32_t verdicts_suffered = 0;
     bool answer_due = false;           // it must hear from us even if the log has nothing for it
     int unanswered = 0;                // ticks since it was sent what it lacks
+    int stuck = 0;                     // the same, whatever else it has said meanwhile
+    Time spoke = kNever;               // when its agent sent its last datagram
     Time echoed = kNever;              // when its kernel's last answer was read
     std::optional<Endpoint> bridge{};  // the last host that forwarded a datagram from it
-    Endpoint tried{};                  // the last that was tried as a bridge to it
+    uint32_t bridges_tried = 0;
   };
 
   // A datagram that has been admitted.
@@ -158,47 +164,56 @@ class Node {
   };
 
   OtherHost& peer(const Endpoint& host);
+  [[nodiscard]] bool has_backlog(const OtherHost& host) const;
+  // When it was sent.
+  Time date(const Message& message, OtherHost& sender, Time now);
   [[nodiscard]] Time earliest_arrival(Time now) const;
   void note_return(const Endpoint& host, Time now);
   void begin_session(const Endpoint& host, OtherHost& peer);
   void read_header(const Message& message, OtherHost& peer, Time now);
   void act_on(const Incoming& incoming, OtherHost& peer, Time now);
   void take_roster(const Message& roster);
+  void meet(Time now);
   void take_update(const Incoming& update, OtherHost& peer, Time now);
   void answer_inquiry(const Incoming& inquiry, Time now);
   void take_answers(const Incoming& answers, Time now);
   void take_queries(const Incoming& incoming, Time now);
-  bool follow_up_on_remains(SocketQuery& query);
-  void seek(Detector::ProbeRound& round, Time now);
+  bool follow_up_on_remains(SocketQuery& query, Time now);
+  void seek(Time now);
   void remind_of_adrift_vms(const Endpoint& host, Time now);
-  void check_placings(const Detector::ProbeRound& round, Time now);
+  void check_placings(const Membership::ProbeRound& round, Time now);
   void correct_placings(const Incoming& placing, Time now);
   void pass_on_late_news(const Incoming& inquiry, Time now);
-  void send_records(const std::vector<const Directory::Dossier*>& vms, const Endpoint& to, Time now);
+  void send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now);
   [[nodiscard]] bool has_no_voice(const Directory::Dossier& vm) const;
   bool note_sighting(const AddressKey& key, Time time);
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
-  void judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now);
+  void judge(const std::vector<Endpoint>& hosts, Time now);
   void revisit_silent_hosts(Time now);
   void suspect_vacant_addresses(Time now);
   void add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const;
+  bool holds_back();
   void catch_up(const Endpoint& host, Time now);
   void send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through = {});
-  void tell_of_departure(const Directory::Dossier& vm, Time now);
-  void repeat_departures(Time now);
+  void look_for_restore(const AddressRecord& record, Time now);
+  void give_up_missing_vms(Time now);
   void tell_of_adrift_vms(Time now);
   void retransmit(Time now);
-  void call_roll(Time now);
+  void retransmit_in_turn(Time now);
+  void call_roll(bool is_due, Time now);
   [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host, Time now) const;
-  void try_bridges(const Endpoint& host);
-  Endpoint next_reachable(Endpoint& last) const;
-  void sync_with_next(Time now);
+  void try_bridges(std::vector<Datagram> stuck);
+  void sync_with_any(Time now);
+  void learn_of_host(const AddressRecord& record, Time now);
   void forget_old(Time now);
   void forget(const Endpoint& host);
+  [[nodiscard]] bool is_ghost(const Endpoint& host) const;
+  void forget_address(const Address& address, Time unless_spoke_after);
   [[nodiscard]] std::optional<Endpoint> other_port_of(const Endpoint& host) const;
-  void send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
-                  const std::optional<Endpoint>& through = {});
+  void inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now,
+               Concern concern = Concern::kRoutine);
+  void send_roster(const Endpoint& to, Time now);
   // Sends it directly, and also by way of `through`.
   void send(DatagramKind kind, const Endpoint& to, Time now, Message message = {},
             const std::optional<Endpoint>& through = {});
@@ -218,15 +233,22 @@ class Node {
   uint64_t session_;
   uint64_t counter_ = 0;
   Directory directory_;
-  Detector detector_;
+  Membership membership_;
   std::map<Endpoint, OtherHost> peers_;
-  std::set<Endpoint> awaited_;            // peers that have been sent something and not answered
-  std::map<AddressKey, int> departures_;  // from this host, with the ticks since each
+  std::set<Endpoint> awaited_;          // peers that have been sent something and not answered
+  std::map<Endpoint, Endpoint> unmet_;  // hosts that only a roster has named, each with its sender
+  std::map<Endpoint, Time> greeted_;    // those of them that have lately been hailed, and have not answered
+  std::set<Address> own_addresses_;
+  Endpoint last_in_turn_ = self_.endpoint;
+  uint32_t bridges_tried_ = 0;  // for many hosts together
+  bool has_missing_vm_ = false;
+  size_t small_updates_ = 0;                              // since the last tick
   std::map<Endpoint, std::set<AddressKey>> sighted_vms_;  // lately, by their hosts
   std::map<AddressKey, Time> adrift_heard_;               // by this host's own VMs
   std::deque<std::pair<Time, AddressKey>>
-      indirect_news_;       // lately learnt of hosts that are out of direct reach
-  uint64_t announced_ = 0;  // the end of the log when peers were last caught up
+      indirect_news_;         // lately learnt of hosts that are out of direct reach
+  uint64_t announced_ = 0;    // the end of the log when peers were last caught up
+  size_t mute_observed_ = 0;  // at the last tick
   Time started_ = kForever;
   Time last_tick_ = kNever;
   Time last_tick_due_ = kNever;  // when it should have been
@@ -235,15 +257,12 @@ class Node {
   Time next_roll_call_ = kNever;
   Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
-  Endpoint synced_;              // the last in the rotation of syncs
   Time partitioned_ = kNever;    // the last sign of a partition, which can leave a connection with one end
   Time returned_ = kNever;       // the last time that a silent host did
   Time last_held_up_ = kNever;   // when the agent last began to run, or to run again
   Time last_gap_ = kNever;       // the last time that this agent may have missed news
   Time seeking_until_ = kNever;  // a VM that may be on any host, so each must show that no queue hides it
   Time next_seeking_sweep_ = kNever;
-  bool strangers_ = false;  // addresses have become known since then, and no sweep has followed yet
-  Time next_stranger_sweep_ = kNever;
   Effects effects_;
   Counters counters_;
 };

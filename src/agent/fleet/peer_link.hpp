@@ -8,6 +8,9 @@
 // Delays. A datagram's number also gives the sender's steady clock. The least difference between that and the
 // time of reading belongs to a datagram that did not wait. It tells when each of the others was sent, however
 // long it spent in the network's queues or in the socket of a frozen agent.
+//
+// Pauses. A hypervisor may stop a machine's clock with the machine, whose datagrams then seem to have waited
+// for that long. Only a round trip tells the two apart, since no answer is older than its question.
 #pragma once
 
 #include <algorithm>
@@ -44,14 +47,27 @@ class PeerLink {
     return Admission::kNewSession;
   }
 
-  // When an admitted datagram that is read `now` was sent, if it gives its sender's clock.
-  std::optional<Time> sent_at(const Message& message, Time now) {
+  // When an admitted datagram that is read `now` was sent, if it gives its sender's clock. It answers what
+  // was asked at `asked`.
+  std::optional<Time> sent_at(const Message& message, Time now, Time asked = kNever) {
     const std::optional<Time> clock = clock_in(message.counter);
     if (!clock) return std::nullopt;
+    if (std::exchange(sampled_, now) < paused_until_) offsets_ = {};
     if (++offsets_.samples > kLeastSamples && now - offsets_.began > kWindow)
       offsets_ = {.earlier = offsets_.least, .began = now};
-    offsets_.least = std::min(offsets_.least, now - *clock);
+    offsets_.least = std::clamp(offsets_.least, asked - *clock, now - *clock);
+    offsets_.earlier = std::max(offsets_.earlier, asked - *clock);
     return *clock + std::min(offsets_.least, offsets_.earlier);
+  }
+
+  // What its clock shows before then says nothing of later datagrams.
+  void expect_pause(Time until) { paused_until_ = until; }
+
+  // Call it for a datagram that seems to have waited. True if that is worth a round trip.
+  bool try_to_check_clock(Time now) {
+    if (now - checked_ < kShortCut) return false;
+    checked_ = now;
+    return true;
   }
 
   void stamp(Message& message) const {
@@ -77,6 +93,9 @@ class PeerLink {
   uint64_t counter_ = 0;
   uint64_t response_ = 0;
   ClockOffsets offsets_{};
+  Time sampled_ = kNever;
+  Time checked_ = kNever;
+  Time paused_until_ = kNever;
 };
 
 }  // namespace nearwire::fleet

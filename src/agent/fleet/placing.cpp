@@ -12,7 +12,7 @@ constexpr Time kFreshNews = 1s;
 
 // A host that is heard only through its VMs may be dead, and those VMs may have left it unbeknown to this
 // agent.
-void Node::check_placings(const Detector::ProbeRound& round, Time now) {
+void Node::check_placings(const Membership::ProbeRound& round, Time now) {
   while (!indirect_news_.empty() && now - indirect_news_.front().first > kFreshNews)
     indirect_news_.pop_front();
   if (round.inquiries.empty()) return;
@@ -26,38 +26,27 @@ void Node::check_placings(const Detector::ProbeRound& round, Time now) {
   }
   std::ranges::shuffle(placing.sightings, random_);
   placing.sightings.resize(std::min(placing.sightings.size(), kSightingsPerMessage));
-  const Endpoint& witness = round.inquiries[random_() % round.inquiries.size()].first;
+  const Endpoint& witness =
+      std::next(round.inquiries.begin(), static_cast<ptrdiff_t>(random_() % round.inquiries.size()))->first;
   if (!placing.sightings.empty()) send(DatagramKind::kPlacing, witness, now, std::move(placing));
 }
 
-// An inquiry about nobody is a round trip that a third host can carry.
-void Node::seek(Detector::ProbeRound& round, Time now) {
-  for (const Endpoint& host : detector_.unanswered_since(now - Detector::kHeldUp)) {
-    OtherHost& state = peers_.at(host);
-    std::optional<Endpoint> bridge = bridge_to(host, now);
-    if (!bridge && now - state.echoed > Detector::kPatience && !detector_.reachable().empty())
-      bridge = state.bridge && random_() % 2 == 0 ? *state.bridge : next_reachable(state.tried);
-    round.echo.push_back(host);
-    send(DatagramKind::kInquiry, host, now, {.after = static_cast<uint64_t>(now.count())}, bridge);
-  }
-  // If only such a host's agent is cut off, its VMs can answer for it.
+// If only the agent of a host that does not answer is cut off, its VMs can answer for it.
+void Node::seek(Time now) {
+  membership_.review_recent(seeking_until_, now);
   if (now < next_seeking_sweep_) return;
-  next_seeking_sweep_ = now + Detector::kHeartbeat + Detector::kTick / 2;
-  add_vms_of(detector_.unanswered_since(now - kUnanswered), effects_.overdue);
+  next_seeking_sweep_ = now + kHeartbeat + kTick / 2;
+  add_vms_of(membership_.unanswered_since(now - kPressingAt - kHeartbeat), effects_.changes.suspect);
 }
 
 void Node::correct_placings(const Incoming& placing, Time now) {
   std::vector<const Directory::Dossier*> newer;
-  Message departed;
   for (const VmSighting& theirs : placing.message.sightings) {
     const Directory::Dossier* vm = directory_.dossier(theirs.key);
     if (vm == nullptr || vm->record.version < theirs.version) continue;
-    if (vm->record.version > theirs.version) newer.push_back(vm);
-    if (vm->departed && departed.records.size() < kRecordsPerMessage) departed.records.push_back(vm->record);
+    if (vm->record.version > theirs.version || vm->departed) newer.push_back(vm);
   }
   send_records(newer, placing.message.from, now);
-  if (!departed.records.empty())
-    send(DatagramKind::kDeparted, placing.message.from, now, std::move(departed));
 }
 
 // Datagrams are forwarded only once. A host that is further off asks its witness about their sender in each
@@ -73,12 +62,11 @@ void Node::pass_on_late_news(const Incoming& inquiry, Time now) {
   send_records(news, inquiry.message.from, now);
 }
 
-void Node::send_records(const std::vector<const Directory::Dossier*>& vms, const Endpoint& to, Time now) {
+void Node::send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now) {
   Message message;
   for (const Directory::Dossier* vm : vms) {
-    if (vm->death) message.records.push_back(*vm->death);
-    message.records.push_back(vm->record);
-    if (message.records.size() + 2 > kRecordsPerMessage)
+    vm->add_records(message.records);
+    if (message.records.size() + Directory::Dossier::kMostRecords > kRecordsPerMessage)
       send(DatagramKind::kRecords, to, now, std::exchange(message, {}));
   }
   if (!message.records.empty()) send(DatagramKind::kRecords, to, now, std::move(message));

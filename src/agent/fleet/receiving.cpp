@@ -10,7 +10,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   const auto bytes = secret_.open(datagram);
   auto message = bytes ? decode(*bytes, 0ms) : std::nullopt;
   // Only what comes straight from its sender is forwarded, so nothing goes round in circles.
-  if (message && message->from == source && detector_.reachable().contains(message->to)) {
+  if (message && message->from == source && membership_.is_reachable(message->to)) {
     ++counters_.forwarded;
     return effects_.datagrams.push_back({message->to, std::string(datagram)});
   }
@@ -34,25 +34,40 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   }
   if (admission == PeerLink::Admission::kUnproven) {
     // Its content may be a replay, but it is as good a sign of life as any packet that is overheard.
-    if (source == from && detector_.reachable().contains(from))
-      detector_.heard_of(from, earliest_arrival(now), now);
+    if (source == from && membership_.is_reachable(from))
+      membership_.heard_of(from, earliest_arrival(now), now);
     return send(DatagramKind::kHail, from, now, {.response = message->challenge}, through);
   }
 
-  const Time sent = sender.link.sent_at(*message, now).value_or(earliest_arrival(now));
+  const Time sent = date(*message, sender, now);
+  sender.spoke = sent;
   for (AddressRecord& record : message->records) record.since += sent;
   // However long it was queued on its way, it shows that the network is still bringing this host's packets.
   const Time heard = std::max(sent, earliest_arrival(now));
-  if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
-  if (through && detector_.heard(*through, heard)) note_return(*through, now);
+  if (through ? membership_.heard_of(from, heard, now) : membership_.heard(from, heard))
+    note_return(from, now);
+  if (through && membership_.heard(*through, heard)) note_return(*through, now);
   if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
-  if (admission == PeerLink::Admission::kNewSession) remind_of_adrift_vms(from, now);
-  if (admission == PeerLink::Admission::kNewSession && sender.seed) send(DatagramKind::kSync, from, now);
   catch_up(from, now);
+  if (admission != PeerLink::Admission::kNewSession) return;
+  remind_of_adrift_vms(from, now);
+  if (greeted_.erase(from) != 0) meet(now);
+  if (sender.seed) send(DatagramKind::kSync, from, now);
   // The host has changed its port. Its kernel would answer the pings for the old one for ever.
   while (const auto former = other_port_of(from)) forget(*former);
+}
+
+Time Node::date(const Message& message, OtherHost& sender, Time now) {
+  const bool is_round_trip = message.kind == DatagramKind::kReport && message.your_session == session_ &&
+                             message.after != 0 && message.after <= static_cast<uint64_t>(now.count());
+  const Time sent = sender.link.sent_at(message, now, is_round_trip ? Time(message.after) : kNever)
+                        .value_or(earliest_arrival(now));
+  if (!is_round_trip && !is_overloaded() && earliest_arrival(now) - sent > kTick &&
+      sender.link.try_to_check_clock(now))
+    inquire(message.from, {}, now);
+  return sent;
 }
 
 std::optional<Endpoint> Node::other_port_of(const Endpoint& host) const {
@@ -65,9 +80,7 @@ std::optional<Endpoint> Node::other_port_of(const Endpoint& host) const {
 
 // A datagram is read as it arrives, unless the agent has been standing still.
 Time Node::earliest_arrival(Time now) const {
-  return last_tick_ != kNever && now >= tick_due_ + Detector::kTick && now - last_tick_ >= Detector::kHeldUp
-             ? last_tick_
-             : now;
+  return last_tick_ != kNever && now >= tick_due_ + kTick && now - last_tick_ >= kHeldUp ? last_tick_ : now;
 }
 
 void Node::begin_session(const Endpoint& host, OtherHost& peer) {
@@ -76,8 +89,8 @@ void Node::begin_session(const Endpoint& host, OtherHost& peer) {
   peer.verdicts_suffered = 0;
   peer.answer_due = true;  // its answer shows that it trusts this session too
   awaited_.erase(host);
-  detector_.note_witness(host);
-  if (detector_.would_watch(host)) directory_.remind(host);
+  membership_.note_witness();
+  if (membership_.would_observe(host)) directory_.remind(host);
 }
 
 void Node::read_header(const Message& message, OtherHost& peer, Time now) {
@@ -87,9 +100,10 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   peer.acknowledged = acknowledged;
   if (is_answer) peer.answer_due = false;
   if (progress) awaited_.erase(message.from);
-  if (peer.unanswered > kEagerRetries) detector_.set_mute(message.from, false);
+  membership_.set_mute(message.from, false);
   // Its agent runs. If it still does not get what it lacks, the way there is at fault.
   peer.unanswered = progress ? 0 : std::min(peer.unanswered, kDirectTries);
+  if (progress) peer.stuck = 0;
   if (std::exchange(peer.verdicts_suffered, message.verdicts) != message.verdicts) {
     partitioned_ = now;
     effects_.suspect_all = true;
@@ -103,10 +117,8 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
     case kAnswer:
       return;
     case kRoster:
-      return take_roster(message);
-    case kAlarm:
-      for (const Endpoint& host : message.hosts) detector_.accuse(host, incoming.sent);
-      return;
+      take_roster(message);
+      return meet(now);
     case kQueries:
       return take_queries(incoming, now);
     case kPlacing:
@@ -120,19 +132,8 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
     case kReport:
     case kSightings:
       return take_answers(incoming, now);
-    case kDeparted:
-    case kMissing:
-      for (const AddressRecord& record : message.records) {
-        learn(record, now);
-        directory_.note_departed(record);
-        if (message.kind == kMissing) directory_.note_missing(record, incoming.sent);
-      }
-      return;
     case kSync:
-      if (message.digest != detector_.digest()) {
-        const auto& hosts = detector_.reachable();
-        send_hosts(kRoster, message.from, {hosts.begin(), hosts.end()}, now);
-      }
+      if (message.digest != membership_.digest()) send_roster(message.from, now);
       break;
     case kUpdate:
       take_update(incoming, peer, now);
@@ -145,13 +146,15 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
 
 void Node::take_roster(const Message& roster) {
   for (const Endpoint& host : roster.hosts) {
-    if (host.address == self_.endpoint.address || other_port_of(host)) continue;
-    peer(host);
-    if (!detector_.reachable().contains(host)) detector_.recommend(host, roster.from);
+    if (!peers_.contains(host)) unmet_[host] = roster.from;
+    if (!membership_.is_reachable(host)) membership_.recommend(host, roster.from);
   }
   // This host may have missed every alarm about one that the sender cannot reach.
-  for (const Endpoint& host : detector_.reachable()) {
-    if (host != roster.from && !std::ranges::binary_search(roster.hosts, host)) detector_.admit(host);
+  if (roster.hosts.empty()) return;
+  for (auto next = roster.after == 0 ? peers_.begin() : peers_.lower_bound(roster.hosts.front());
+       next != peers_.end() && (roster.through == 0 || next->first < roster.hosts.back()); ++next) {
+    if (next->first != roster.from && !std::ranges::binary_search(roster.hosts, next->first))
+      membership_.admit(next->first);
   }
 }
 
@@ -163,7 +166,7 @@ void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
   std::map<AddressKey, const AddressRecord*> last_words;
   for (const AddressRecord& record : message.records) {
     learn(record, now);
-    last_words[record.key] = &record;
+    if (record.stage == Stage::kSettled) last_words[record.key] = &record;
   }
   // What a correction makes this host say must reach its sender as soon as it reaches the others.
   if (message.through == 0 && directory_.log_end() != logged) awaited_.erase(message.from);

@@ -1,25 +1,16 @@
 // What the fleet knows about each VM address, and what follows from that for the sockets connected to it.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <tuple>
 
+#include "agent/fleet/timing.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::fleet {
 
 using sockets::Address;
 using sockets::Endpoint;
-using namespace std::chrono_literals;
-
-// A moment on this host's steady clock, or a span. Hosts tell each other ages, so their clocks need not
-// agree, and nothing in the fleet reads a wall clock.
-using Time = std::chrono::milliseconds;
-inline constexpr Time kNever = Time::min() / 4;    // earlier than everything
-inline constexpr Time kForever = Time::max() / 4;  // later than everything
-inline constexpr Time kLongestQueue = 10s;         // no packet is taken to wait longer than this
-inline constexpr Time kGreatestAge = 100 * 365 * 24h;
 
 struct AddressKey {
   uint64_t tenant = 0;  // a hash of its name
@@ -62,11 +53,32 @@ inline constexpr Anchor kRebooted{-2, 0};
 // Stands in the record of a VM that has ended and may not have crashed, such as a container.
 inline constexpr Anchor kExited{-3, 0};
 
+// Stands in the record of a departed VM that CRIU is dumping, and may restore on any host within that time.
+// It has no process meanwhile, and does not depend on its host.
+constexpr Anchor awaited_for(Time limit) {
+  return {0, static_cast<uint64_t>(limit.count())};
+}
+
 enum class VmFate : uint8_t {
   kRunning,
   kRemoved,  // Nearwire no longer watches it. It may well be alive
   kDead,
 };
+
+// A record with any but the first is a notice. It follows the record that it repeats, and replaces
+// nothing.
+enum class Stage : uint8_t {
+  kSettled,
+  kDeparted,  // the VM is leaving its host
+  kMissing,   // and its process there ended at `since`
+  // These two are only stored, by a dead VM's own host: see check/delivery.hpp.
+  kDelivering,
+  kDelivered,
+};
+
+// A record of this tenant is no VM's. It says where the last host with that address is now, and its
+// `incarnation` for how many milliseconds that host may be paused.
+inline constexpr uint64_t kHostsTenant = ~uint64_t{0};
 
 struct AddressRecord {
   AddressKey key;
@@ -76,12 +88,18 @@ struct AddressRecord {
   Time since{};  // when the incarnation began, or when it met its fate
   HostBoot host;
   Anchor anchor;
+  Stage stage = Stage::kSettled;
 
   // Of two records for one key, every host keeps the same one, in whatever order they come.
   [[nodiscard]] bool supersedes(const AddressRecord& other) const {
     return std::tie(version, fate, incarnation, host) >
            std::tie(other.version, other.fate, other.incarnation, other.host);
   }
+  // 0 unless it was last known to be between a dump and a restore.
+  [[nodiscard]] Time time_to_restore() const {
+    return Time(anchor.pid == 0 && fate != VmFate::kDead ? anchor.started : 0);
+  }
+  [[nodiscard]] bool is_awaited() const { return fate == VmFate::kRunning && time_to_restore() != Time(); }
   [[nodiscard]] bool is_death_on_a_host() const { return fate == VmFate::kDead && anchor != kVanished; }
   [[nodiscard]] bool is_seen_death() const { return is_death_on_a_host() && anchor != kRebooted; }
 };
@@ -118,7 +136,10 @@ struct SocketQuery {
     kNothingRemains,
     kLinkRemains,  // it had a carrier, so it can send a FIN again
     kBytesRemain,  // and closed sockets with bytes to deliver
-    kPinged,       // is never sent: `flow.remote` has answered the ping that left at `asked`
+    // The rest are never sent.
+    kPinged,     // `flow.remote` has answered the ping that left at `asked`
+    kDelivers,   // the dead VM at `flow.remote` has closed sockets, and has just answered its host
+    kDelivered,  // no longer
   };
 
   State state = State::kAsked;
@@ -127,8 +148,9 @@ struct SocketQuery {
   uint64_t peer_incarnation = 0;
   sockets::Flow flow{};  // as the asker has it, behind the translations that its host can see
   uint32_t unacknowledged = 0;
-  uint32_t expected = 0;       // with the last, its sequence numbers
-  uint8_t is_unconfirmed = 0;  // it has had nothing but a SYN, so its peer may have no socket yet
+  uint32_t expected = 0;        // with the last, its sequence numbers
+  bool is_unconfirmed = false;  // it has had nothing but a SYN, so its peer may have no socket yet
+  bool is_delivering = false;   // in any word of a dead VM: see kDelivers
   uint64_t cookie = 0;
   Time asked{};     // by the asker's clock
   Endpoint host{};  // that it came from. This is not sent
@@ -174,7 +196,9 @@ struct Ruling {
   bool needs_link = false;         // silence after that death counts only while the asker has one
   bool needs_claim = false;        // the death counts only for the connections that the dead VM's host names
   bool takes_maybe = false;        // or that it cannot rule out, since the VM had the peer's very address
-  bool has_agent = false;          // which can be asked about single connections
+  bool is_delivering =
+      false;               // the dead VM's host says that its kernel is within reach, and has more to send
+  bool has_agent = false;  // which can be asked about single connections
   SocketQuery::State remains = SocketQuery::State::kNothingRemains;
 
   [[nodiscard]] bool owes_bytes() const { return remains == SocketQuery::State::kBytesRemain; }

@@ -18,6 +18,7 @@ constexpr Time kPromptSilencing = 250ms;
 // A VM that has left is no longer its host's to speak for.
 bool LocalVm::is_addressed(const SocketQuery& query) const {
   if (query.state == State::kAskedOfDead) return false;
+  if (query.state == State::kSilenced) return query.peer_incarnation == resident.incarnation;
   if (query.state != State::kAsked) return query.incarnation == resident.incarnation;
   return !departed && query.peer_incarnation == resident.incarnation;
 }
@@ -27,25 +28,32 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
   for (SocketQuery query : queries) {
     if (query.is_about_remains()) {
       query.host = self_.endpoint;
-      if (follow_up_on_remains(query) && detector_.reachable().contains(query.host))
+      if (follow_up_on_remains(query, now) && membership_.is_reachable(query.host))
         by_host[query.host].push_back(query);
       continue;
     }
+    if (query.state == State::kDelivers || query.state == State::kDelivered) {
+      const AddressRecord* dead = directory_.find({query.tenant, query.flow.remote.address});
+      if (dead != nullptr && dead->is_seen_death() && dead->host == self_)
+        directory_.note_delivering(dead->key, query.state == State::kDelivers);
+      continue;
+    }
     if (query.is_reply_of_dead()) {
-      if (detector_.reachable().contains(query.host)) by_host[query.host].push_back(query);
+      if (membership_.is_reachable(query.host)) by_host[query.host].push_back(query);
       continue;
     }
     if (query.state == State::kSilenced) {
       const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
       if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
       query.incarnation = dead->incarnation;
+      query.is_delivering = directory_.dossier(dead->key)->is_delivering(now);
     } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
       continue;
     }
     if (query.state == State::kPinged) {
       const Directory::Dossier* peer = directory_.dossier({query.tenant, query.flow.remote.address});
       if (peer != nullptr && peer->record.fate == VmFate::kRunning && !peer->departed)
-        detector_.note_prompt(peer->record.host.endpoint, query.asked);
+        membership_.note_prompt(peer->record.host.endpoint, query.asked);
       continue;
     }
     if (query.state == State::kAsked || query.state == State::kAskedOfDead)
@@ -57,8 +65,8 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       query.host = peer->host.endpoint;
     }
     if (query.host == self_.endpoint) {
-      if (query.state != State::kSilenced) effects_.queries.push_back(query);
-    } else if (detector_.reachable().contains(query.host)) {
+      effects_.queries.push_back(query);
+    } else if (membership_.is_reachable(query.host)) {
       by_host[query.host].push_back(query);
     }
   }
@@ -79,7 +87,7 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
 }
 
 // `query` comes from `query.host`, which may be this one. True if it has become something to send there.
-bool Node::follow_up_on_remains(SocketQuery& query) {
+bool Node::follow_up_on_remains(SocketQuery& query, Time now) {
   const Directory::Dossier* dead = directory_.dossier({query.tenant, query.flow.remote.address});
   if (dead == nullptr || !dead->record.is_seen_death()) return false;
   const Endpoint& its_host = dead->record.host.endpoint;
@@ -88,13 +96,15 @@ bool Node::follow_up_on_remains(SocketQuery& query) {
   if (query.state != State::kAskedOfRemains) {
     if (query.host != its_host) return false;
     if (query.state != State::kRemainsUnknown) directory_.note_remains(dead->record.key, query.state);
-    detector_.note_prompt(its_host, query.asked);
+    if (its_host != self_.endpoint) directory_.note_delivering(dead->record.key, query.is_delivering);
+    membership_.note_prompt(its_host, query.asked);
     return false;
   }
   if (query.host == self_.endpoint) {
     query.host = its_host;
   } else {
     query.state = dead->remains;
+    query.is_delivering = dead->is_delivering(now);
   }
   return true;
 }
@@ -103,19 +113,18 @@ void Node::take_queries(const Incoming& incoming, Time now) {
   for (SocketQuery query : incoming.message.queries) {
     query.host = incoming.message.from;
     if (query.is_about_remains()) {
-      if (follow_up_on_remains(query))
+      if (follow_up_on_remains(query, now))
         send(DatagramKind::kQueries, query.host, now, {.queries = {query}}, incoming.through);
       continue;
     }
-    if (query.state != State::kSilenced) {
-      effects_.queries.push_back(query);
-      continue;
-    }
+    effects_.queries.push_back(query);
+    if (query.state != State::kSilenced) continue;
     // A queue keeps its order, so all that the VM sent has come before this.
     const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
-    if (dead != nullptr && dead->fate == VmFate::kDead && dead->incarnation == query.incarnation)
-      directory_.note_silenced(
-          dead->key, incoming.sent - dead->since < kPromptSilencing ? earliest_arrival(now) : kNever);
+    if (dead == nullptr || dead->fate != VmFate::kDead || dead->incarnation != query.incarnation) continue;
+    if (query.is_delivering) directory_.note_delivering(dead->key, true);
+    directory_.note_silenced(dead->key,
+                             incoming.sent - dead->since < kPromptSilencing ? earliest_arrival(now) : kNever);
   }
 }
 

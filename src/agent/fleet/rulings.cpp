@@ -20,7 +20,6 @@ constexpr Time kAwaitingOwner = 1000ms;
 constexpr Time kAwaitingOwnerAtMost = 1600ms;
 constexpr Time kRepeats = 500ms;
 constexpr Time kLeastAsking = 200ms;
-constexpr Time kShortCut = 1s;  // a partition or a pause that costs no connection
 // A review has to last until the next sweep of a VM with very many sockets. Once one VM's have been reset,
 // those of the others soon follow.
 constexpr Time kReview = 2s;
@@ -39,28 +38,33 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   ruling.exited = known->death && known->death->anchor == kExited;
   if (record.fate == VmFate::kRemoved) return ruling;
   if (record.fate == VmFate::kRunning) {
-    ruling.challenge_before = known->changed_hands + kClockGrain;
+    // With no sign of an earlier owner, a close case is this one's own connection.
+    const bool is_first = !known->has_had_other_owner;
+    ruling.challenge_before = known->changed_hands + (is_first ? -kClockGrain : kClockGrain);
     if (ruling.reset_before != kNever)
       ruling.drained_by = std::min(ruling.challenge_before, known->born + kLongestQueue);
     ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
+    if (record.is_awaited() && !known->missing_since && now < known->learned + record.time_to_restore())
+      return {.reset_before = ruling.reset_before, .exited = ruling.exited};
     rule_on_silence(ruling, *known, silence_from, now);
     ruling.wants_ping = now < seeking_until_ && !known->departed &&
-                        detector_.is_unanswered(record.host.endpoint, now - Detector::kHeldUp);
+                        membership_.is_unanswered(record.host.endpoint, now - kHeldUp);
   }
-  if (known->missing_since || record.anchor == kVanished) {
+  const Standing standing = known->standing();
+  if (standing == Standing::kMissing || standing == Standing::kGivenUp) {
     const Time since = known->missing_since.value_or(record.since);
     presume(ruling, *known, since + kSettling, since + patience_, now);
     // What answers the pings may be a next owner.
     if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
     ruling.last_call = since + kLastCalls;
-  } else if (known->reboot.by != kNever &&
+  } else if (standing == Standing::kOutlived &&
              (record.fate == VmFate::kDead || now < known->reboot.learned + kOwnReport)) {
     // What was heard just before the news may have come from a VM that runs elsewhere, unannounced.
-    const Time doubted_from = std::min(known->reboot.by, now - Detector::kPatience + Detector::kTick);
+    const Time doubted_from = std::min(known->reboot.by, now - kPatience + kTick);
     presume(ruling, *known, doubted_from, known->reboot.learned + kLeastAsking, now);
     ruling.last_call = known->reboot.by + kLastCalls;
-  } else if (record.fate == VmFate::kDead) {
+  } else if (standing == Standing::kDead) {
     rule_on_death(ruling, *known, now);
   }
   return ruling;
@@ -69,25 +73,30 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
 void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const {
   const Time died = peer.record.since;
   const Time fell_silent = std::max(died, peer.silenced);  // as seen from behind a queue
-  const bool is_congested = detector_.is_congested(std::max(peer.learned, last_held_up_), now);
+  const bool is_congested = membership_.link.is_congested(std::max(peer.learned, last_held_up_), now);
   ruling.settled_at = peer.learned + kSettling;
   ruling.reset_before = fell_silent + kClockGrain;
   // Its last packets may have come with the news, and a next owner may be answering the pings by now.
   ruling.challenge_before = ruling.settled_at;
   ruling.vacant_since = ruling.last_call = died + kLastCalls;
+  ruling.is_delivering = peer.is_delivering(now) && !membership_.silence_of(peer.record.host.endpoint);
+  if (ruling.is_delivering) ruling.settled_at = std::max(ruling.settled_at, now + kHeartbeat);
   ruling.exited = peer.record.anchor == kExited;
   if (!peer.is_spent && peer.remains != SocketQuery::State::kNothingRemains)
-    ruling.answered_until = is_congested ? kNever : detector_.answered_until(peer.record.host.endpoint, now);
+    ruling.answered_until =
+        is_congested ? kNever : membership_.answered_until(peer.record.host.endpoint, now);
   ruling.remains = peer.is_spent ? std::min(peer.remains, SocketQuery::State::kLinkRemains) : peer.remains;
-  ruling.on_strangers = detector_.worst_presumption();
+  ruling.on_strangers = membership_.worst_presumption();
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;
   const Time due = std::clamp(peer.learned + kRepeats, died + kAwaitingOwner, died + kAwaitingOwnerAtMost);
   ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_});
   // What has spoken since the death is its kernel, or a next owner on any host.
-  const bool overdue =
-      now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested &&
-      !(peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now));
+  const bool is_queued =
+      peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now);
+  // A standby's connections may be older than the death, so their silence says nothing while it is unheard.
+  if (is_queued && ruling.rests_on_asking && peer.heard < now - kPressingAt) ruling.answered_until = kNever;
+  const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested && !is_queued;
   ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
 }
 
@@ -102,7 +111,7 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
     const AddressRecord* known = directory_.find(key);
     return known != nullptr && known->host.boot != self_.boot;
   });
-  const bool out_of_sight = has_arrived || detector_.reachable().empty();
+  const bool out_of_sight = has_arrived || membership_.reachable().empty();
   Ruling result = reviewed_ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
   result.needs_link = true;
   // It may be frozen, and so unable to ask whether a dead VM still delivers or has a next owner. Its new host
@@ -117,15 +126,17 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
 Ruling Node::reviewed_ruling(const AddressKey& peer, Time now, Time silence_from) {
   const Ruling result = ruling(peer, now, silence_from);
   const Directory::Dossier* known = directory_.dossier(peer);
-  if (result.rests_on_asking && std::max(known->heard, result.doubted_from) < now - Detector::kHeldUp)
-    seeking_until_ = now + Detector::kPressingAt;
+  const bool has_spoken = result.vacant_since != kNever && known->heard >= result.reset_before;
+  if (has_spoken ? known->heard < now - kHeldUp
+                 : result.rests_on_asking && std::max(known->heard, result.doubted_from) < now - kHeldUp)
+    seeking_until_ = now + kPressingAt;
   if (result.presumption == Presumption::kNone || known->record.fate != VmFate::kRunning) return result;
   const Endpoint& host = known->record.host.endpoint;
-  const auto silence = detector_.silence_of(host);
+  const auto silence = membership_.silence_of(host);
   const bool is_stale = silence && !silence->is_fresh;
-  if (known->heard < now - Detector::kPressingAt && silence_from != kForever) {
+  if (known->heard < now - kPressingAt && silence_from != kForever) {
     const bool is_settled = result.presumption == Presumption::kLost && !is_stale;
-    detector_.review(host, now + (is_settled ? kReviewAfterReset : kReview));
+    membership_.review(host, now + (is_settled ? kReviewAfterReset : kReview));
   }
   return is_stale ? ruling(peer, now, kForever) : result;
 }
@@ -134,7 +145,7 @@ Ruling Node::reviewed_ruling(const AddressKey& peer, Time now, Time silence_from
 void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due,
                    Time now) const {
   if (ruling.presumption == Presumption::kLost) return;
-  ruling.doubted_from = std::max(doubted_from, now - patience_ + Detector::kTick);
+  ruling.doubted_from = std::max(doubted_from, now - patience_ + kTick);
   ruling.rests_on_asking = may_be_elsewhere(peer);
   const bool lost = now >= due && peer.heard < ruling.doubted_from &&
                     !may_be_queued(peer, doubted_from, ruling.rests_on_asking, now);
@@ -144,31 +155,32 @@ void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_
 // Its answers may be in this host's queue. If it may be on any host, they and the news of it may be in that
 // host's.
 bool Node::may_be_queued(const Directory::Dossier& peer, Time doubted_from, bool anywhere, Time now) const {
-  const Time asked = std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned});
+  const Time asked = std::max({doubted_from, peer.heard + kPressingAt, peer.learned});
   const Time last_chance = std::max(asked, std::max(doubted_from, peer.heard) + kShortCut);
-  return detector_.is_congested(asked, now) || (anywhere && detector_.is_any_behind(last_chance, now));
+  return membership_.link.is_congested(asked, now) ||
+         (anywhere && membership_.is_any_behind(last_chance, now));
 }
 
 // It may have left the host that its record names, or has been heard well after that host was.
 bool Node::may_be_elsewhere(const Directory::Dossier& peer) const {
   return peer.departed || peer.is_adrift() ||
          (peer.record.host.endpoint != self_.endpoint &&
-          peer.heard > detector_.last_heard(peer.record.host.endpoint) + Detector::kPressingAt);
+          peer.heard > membership_.last_heard(peer.record.host.endpoint) + kPressingAt);
 }
 
 void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from,
                            Time now) const {
   const Endpoint& host = peer.record.host.endpoint;
-  if (const auto silence = detector_.silence_of(host)) {
-    const Time due = silence->began + patience_ - Detector::kTick / 2;
+  if (const auto silence = membership_.silence_of(host)) {
+    const Time due = silence->began + patience_ - kTick / 2;
     // With a long patience, the VMs are left alone until the end of it is near.
-    if (now < due - Detector::kPatience && peer.heard < silence->began - patience_) return;
+    if (now < due - kPatience && peer.heard < silence->began - patience_) return;
     // If everybody has just been asked, the VM's own questions are enough to find a partition that has
     // healed.
-    const Time needed = silence_from - (silence->is_fresh ? 2 * Detector::kTick : 0ms);
+    const Time needed = silence_from - (silence->is_fresh ? 2 * kTick : 0ms);
     const bool confirmed = silence->confirmed >= std::max(needed, peers_.at(host).silence_from);
     presume(ruling, peer, kNever, confirmed ? due : kForever, now);
-  } else if (detector_.pressed(host)) {
+  } else if (membership_.pressed(host)) {
     presume(ruling, peer, kNever, kForever, now);
   }
 }

@@ -1,5 +1,6 @@
 // How a Node gets its log to every other host: directly, and through a third host where that fails.
 #include <algorithm>
+#include <bit>
 
 #include "agent/fleet/node.hpp"
 
@@ -8,9 +9,22 @@ namespace {
 
 constexpr int kLazyRetryTicks = 10;       // between two tries, once the eager ones are spent
 constexpr size_t kLeastBridgesTried = 8;  // in each tick
+constexpr size_t kHostsBridged = 2;       // any more that do not answer share those tries
 constexpr size_t kTicksToTryAll = 2;      // as bridges, in a large fleet
+// Further changes wait for the next tick, so that a burst of them reaches a large fleet in full datagrams.
+constexpr size_t kSmallUpdatesATick = 2048;
+constexpr uint64_t kThinning = 8;
+constexpr size_t kFewHosts = 16;  // whose backlogs a host can take all at once
+// In so small a fleet. News waits behind a backlog, and each part that is lost holds it up for a tick.
+constexpr int kCopiesOfBacklog = 3;
+constexpr size_t kRepeatsATick = 8;  // of what holds no news
 
 }  // namespace
+
+// Most copies through third hosts are left out while many hosts do not answer.
+bool Node::holds_back() {
+  return membership_.has_many_doubts() && random_() % kThinning != 0;
+}
 
 // One datagram at a time is on its way to each peer.
 void Node::catch_up(const Endpoint& host, Time now) {
@@ -18,78 +32,144 @@ void Node::catch_up(const Endpoint& host, Time now) {
   const bool lacking =
       !state.link.established() || state.answer_due || state.acknowledged < directory_.log_end();
   if (!lacking) awaited_.erase(host);
-  if (lacking && !state.silent && awaited_.insert(host).second) send_lacking(host, now, bridge_to(host, now));
+  if (!lacking || state.silent || !awaited_.insert(host).second) return;
+  const bool is_small =
+      state.link.established() && directory_.log_end() - state.acknowledged < kRecordsPerMessage / 2;
+  if (!is_small || ++small_updates_ <= kSmallUpdatesATick) send_lacking(host, now, bridge_to(host, now));
 }
 
 void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through) {
   const OtherHost& state = peers_.at(host);
   if (!state.link.established()) return send(DatagramKind::kHail, host, now, {}, through);
   Message update{.to = host, .after = state.acknowledged};
-  directory_.read_log(update);
-  send(DatagramKind::kUpdate, host, now, std::move(update), through);
+  directory_.read_log(update, now);
+  const int copies = has_backlog(state) && peers_.size() <= kFewHosts ? kCopiesOfBacklog : 1;
+  for (int made = 0; made < copies; ++made) send(DatagramKind::kUpdate, host, now, update, through);
+}
+
+bool Node::has_backlog(const OtherHost& host) const {
+  return directory_.log_end() - host.acknowledged > 2 * kRecordsPerMessage;
+}
+
+void Node::retransmit_in_turn(Time now) {
+  for (size_t left = std::min(awaited_.size(), membership_.overload.ration()); left > 0; --left) {
+    const auto next = awaited_.upper_bound(last_in_turn_);
+    last_in_turn_ = next == awaited_.end() ? *awaited_.begin() : *next;
+    send_lacking(last_in_turn_, now);
+  }
 }
 
 void Node::retransmit(Time now) {
+  if (is_overloaded()) return retransmit_in_turn(now);
+  std::vector<Endpoint> next_in_ring = membership_.observed();
+  next_in_ring.resize(std::min(next_in_ring.size(), 2 * Membership::kObservers));
+  std::vector<Datagram> stuck;
   for (const Endpoint& host : awaited_) {
     const int tries = ++peers_.at(host).unanswered;
-    if (tries > kEagerRetries) detector_.set_mute(host, true);
+    // A host that takes every other's backlog answers late, and steady repeats would keep it so for ever.
+    const int waited = ++peers_.at(host).stuck;
+    if (has_backlog(peers_.at(host)) && peers_.size() > kFewHosts && tries <= kEagerRetries &&
+        (waited > kEagerRetries ? waited % kLazyRetryTicks != 0
+                                : waited <= kDirectTries || !std::has_single_bit<unsigned>(waited)))
+      continue;
+    if (tries >= kDirectTries) membership_.set_mute(host, true);
     if (tries > kEagerRetries && tries % kLazyRetryTicks != 0) continue;
-    if (tries >= kDirectTries) detector_.admit(host);
+    const OtherHost& state = peers_.at(host);
+    const bool is_news = state.link.established() && state.acknowledged < directory_.log_end();
+    if (!is_news && awaited_.size() > kRepeatsATick && std::ranges::count(next_in_ring, host) == 0 &&
+        random_() % awaited_.size() >= kRepeatsATick) {
+      --peers_.at(host).stuck;
+      continue;
+    }
+    if (tries >= kDirectTries) membership_.admit(host);
     send_lacking(host, now, bridge_to(host, now));
     // If its kernel answers, only its agent is at fault.
-    if (tries > kDirectTries && now - peers_.at(host).echoed > Detector::kHeldUp) try_bridges(host);
+    if (tries > kDirectTries && now - peers_.at(host).echoed > kHeldUp &&
+        (is_news || !membership_.has_many_doubts() || membership_.last_heard(host) > now - kHeldUp))
+      stuck.push_back({host, effects_.datagrams.back().bytes});
   }
+  if (!stuck.empty()) try_bridges(std::move(stuck));
 }
 
 // The host through which to send copies to one that does not answer directly.
 std::optional<Endpoint> Node::bridge_to(const Endpoint& host, Time now) const {
   const OtherHost& state = peers_.at(host);
-  const bool is_stuck = state.unanswered > 0 && now - state.echoed > Detector::kHeldUp;
-  const std::optional<Endpoint> witness = detector_.bridge_to(host);
+  const bool is_stuck = state.unanswered > 0 && now - state.echoed > kHeldUp;
+  const std::optional<Endpoint> witness = membership_.bridge_to(host);
   return state.bridge && (is_stuck || witness) ? state.bridge : witness;
 }
 
-// Sends the datagram that has just gone to `host` through some more hosts, so that all are tried in a few
-// ticks. The answer comes back through one that reaches both.
-void Node::try_bridges(const Endpoint& host) {
-  const std::string bytes = effects_.datagrams.back().bytes;
-  const size_t others = detector_.reachable().size();
-  for (size_t left = std::min(others, std::max(kLeastBridgesTried, others / kTicksToTryAll)); left > 0;
-       --left) {
-    const Endpoint bridge = next_reachable(peers_.at(host).tried);
+// Sends the datagrams through some more hosts too. An answer comes back through one that reaches both. If
+// somebody hears an addressee and it is not known who, all are tried in a few ticks.
+void Node::try_bridges(std::vector<Datagram> stuck) {
+  std::vector<Endpoint> others = membership_.reachable();
+  const auto is_cut = [this](const Endpoint& host) { return membership_.is_out_of_reach(host); };
+  if (others.size() > kLeastBridgesTried) std::erase_if(others, is_cut);
+  const bool is_hidden = std::ranges::any_of(stuck, [this](const Datagram& each) {
+    return peers_.at(each.to).stuck > kDirectTries + 1 &&
+           membership_.last_heard(each.to) > last_tick_ - kHeldUp && !bridge_to(each.to, last_tick_);
+  });
+  const bool tries_all = is_hidden && !holds_back();
+  const size_t for_one =
+      std::min(others.size(), std::max(kLeastBridgesTried, tries_all ? others.size() / kTicksToTryAll : 0));
+  if (stuck.size() > kHostsBridged) std::ranges::shuffle(stuck, random_);
+  const size_t tries = for_one * std::min(stuck.size(), kHostsBridged);
+  for (size_t made = 0; made < tries; ++made) {
+    const auto& [host, bytes] = stuck[made * stuck.size() / tries];
+    const size_t turn = stuck.size() > kHostsBridged ? bridges_tried_++ : peers_.at(host).bridges_tried++;
+    const Endpoint& bridge = others[turn % others.size()];
     if (bridge == host) continue;
     effects_.datagrams.push_back({bridge, bytes});
     ++counters_.sent;
   }
 }
 
-// Finds out which of the watched hosts have no agent to watch others.
-void Node::call_roll(Time now) {
-  for (const Endpoint& host : detector_.watched()) {
-    peers_.at(host).answer_due = true;
+// Finds out which of the observed hosts have no agent to observe others. One is asked at each heartbeat, and
+// the rest if one fails. If as many fail as a host has observers, any host may have none, and all are asked.
+void Node::call_roll(bool is_due, Time now) {
+  std::vector<Endpoint> hosts = membership_.observed();
+  const size_t mute = std::erase_if(hosts, [&](const Endpoint& host) { return membership_.is_mute(host); });
+  const size_t earlier = std::exchange(mute_observed_, mute);
+  if (mute >= Membership::kObservers && earlier < Membership::kObservers && !membership_.has_many_doubts()) {
+    hosts = membership_.reachable();
+    for (const Endpoint& host : hosts) membership_.admit(host);
+  } else if (mute <= earlier || membership_.has_many_doubts()) {
+    if (!is_due || hosts.empty()) return;
+    hosts = {hosts[random_() % hosts.size()]};
+  }
+  for (const Endpoint& host : hosts) {
+    OtherHost& state = peers_.at(host);
+    state.answer_due = true;
     catch_up(host, now);
+    state.unanswered = std::max(state.unanswered, 1);  // it has a whole tick for its answer
   }
 }
 
-// Moves `last` on through the reachable hosts, of which there must be one.
-Endpoint Node::next_reachable(Endpoint& last) const {
-  const auto& hosts = detector_.reachable();
-  const auto next = hosts.upper_bound(last);
-  return last = next == hosts.end() ? *hosts.begin() : *next;
+void Node::sync_with_any(Time now) {
+  const std::vector<Endpoint>& hosts = membership_.reachable();
+  if (!hosts.empty()) send(DatagramKind::kSync, hosts[random_() % hosts.size()], now);
 }
 
-void Node::sync_with_next(Time now) {
-  if (!detector_.reachable().empty()) send(DatagramKind::kSync, next_reachable(synced_), now);
+// One about nobody is a round trip, which a third host can carry.
+void Node::inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now, Concern concern) {
+  const auto through = hosts.empty() ? bridge_to(to, now) : std::nullopt;
+  for (size_t start = 0; start == 0 || start < hosts.size(); start += kHostsPerInquiry) {
+    const auto part = hosts.subspan(start, std::min(kHostsPerInquiry, hosts.size() - start));
+    Message inquiry{.after = static_cast<uint64_t>(now.count()), .through = static_cast<uint64_t>(concern)};
+    inquiry.hosts.assign(part.begin(), part.end());
+    send(DatagramKind::kInquiry, to, now, std::move(inquiry), through);
+  }
 }
 
-void Node::send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
-                      const std::optional<Endpoint>& through) {
-  const size_t most = kind == DatagramKind::kInquiry ? kHostsPerInquiry : kHostsPerMessage;
-  for (size_t start = 0; start < hosts.size(); start += most) {
-    Message message;
-    if (kind == DatagramKind::kInquiry) message.after = now.count();
-    message.hosts.assign(&hosts[start], &hosts[start] + std::min(most, hosts.size() - start));
-    send(kind, to, now, std::move(message), through);
+// Each part begins with the last host of the one before, so that no host falls between two.
+void Node::send_roster(const Endpoint& to, Time now) {
+  std::vector<Endpoint> hosts = membership_.reachable();
+  std::ranges::sort(hosts);
+  for (size_t start = 0; start < hosts.size(); start += kHostsPerMessage - 1) {
+    const size_t end = std::min(start + kHostsPerMessage, hosts.size());
+    send(
+        DatagramKind::kRoster, to, now,
+        {.after = start, .through = hosts.size() - end, .hosts = {hosts.data() + start, hosts.data() + end}});
   }
 }
 
@@ -103,11 +183,14 @@ void Node::send(DatagramKind kind, const Endpoint& to, Time now, Message message
   message.counter = counter_ = next_counter(counter_, now);
   message.received = state.received;
   message.verdicts = state.verdicts_given;
-  message.digest = detector_.digest();
+  message.digest = membership_.digest();
   state.link.stamp(message);
   ++counters_.sent;
   effects_.datagrams.push_back({to, secret_.seal(encode(message, now))});
-  if (!through || through == to) return;
+  const bool is_probe = kind == DatagramKind::kInquiry
+                            ? !membership_.seeks_across_cut()
+                            : kind == DatagramKind::kUpdate && message.records.empty();
+  if (!through || through == to || is_overloaded() || (is_probe && holds_back())) return;
   // The longer way has twice the chances of loss.
   const Datagram copy{*through, effects_.datagrams.back().bytes};
   effects_.datagrams.insert(effects_.datagrams.end(), 2, copy);

@@ -7,7 +7,7 @@ namespace nearwire::fleet {
 
 // No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
 bool Node::has_no_voice(const Directory::Dossier& vm) const {
-  return vm.is_adrift() || (vm.departed && detector_.failing(vm.record.host.endpoint));
+  return vm.is_adrift() || (vm.departed && membership_.failing(vm.record.host.endpoint));
 }
 
 void Node::sighted(const AddressKey& peer, Time time) {
@@ -15,7 +15,7 @@ void Node::sighted(const AddressKey& peer, Time time) {
   if (vm == nullptr || time == kNever) return;
   note_sighting(peer, time);
   // Even a dead or departed VM's packets, as they come out of a queue, show that this host's link works.
-  if (vm->record.host.endpoint != self_.endpoint) detector_.note_traffic(time);
+  if (vm->record.host.endpoint != self_.endpoint) membership_.link.note_traffic(time);
   if (has_no_voice(*vm)) {
     Time& last = adrift_heard_.try_emplace(peer, time).first->second;
     last = std::max(last, time);
@@ -23,18 +23,14 @@ void Node::sighted(const AddressKey& peer, Time time) {
 }
 
 void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
-  for (const auto& [host, unused] : peers_) {
-    if (!senders.contains(host.address) || host.address == self_.endpoint.address) continue;
-    detector_.note_traffic(time);
-    if (detector_.heard_of(host, time, now)) note_return(host, now);
-  }
-  // A packet does not name its tenant, so an address that several use says nothing.
-  std::multimap<Address, AddressKey> keys;
-  const auto has_sent = [&](const AddressRecord& record) { return senders.contains(record.key.address); };
-  for (const AddressRecord& record : directory_.select(has_sent))
-    keys.emplace(record.key.address, record.key);
-  for (const auto& [address, key] : keys) {
-    if (keys.count(address) == 1) sighted(key, time);
+  for (const Address& sender : senders) {
+    if (const auto host = other_port_of({sender, 0}); host && sender != self_.endpoint.address) {
+      membership_.link.note_traffic(time);
+      if (membership_.heard_of(*host, time, now)) note_return(*host, now);
+    }
+    // A packet does not name its tenant, so an address that several use says nothing.
+    if (const Directory::Dossiers vms = directory_.with_address(sender); vms.size() == 1)
+      sighted(vms[0]->record.key, time);
   }
 }
 
@@ -46,12 +42,16 @@ void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Tim
 
 void Node::answer_inquiry(const Incoming& inquiry, Time now) {
   const Message& message = inquiry.message;
+  const Concern concern{message.through};
   Message reports{.after = message.after};
   Message sightings = reports;
+  reports.through = static_cast<uint64_t>(membership_.load());
   for (const Endpoint& host : message.hosts) {
     if (host == self_.endpoint) continue;
-    reports.reports.push_back(detector_.testify(host, message.from, now));
-    if (const Directory::Dossier* vm = last_sighted_on(host))
+    reports.reports.push_back(membership_.testify(host, message.from, concern == Concern::kAlarm, now));
+    if (concern == Concern::kTrial) membership_.reopen(host, now);
+    const Directory::Dossier* vm = last_sighted_on(host);
+    if (vm != nullptr && (!membership_.has_many_doubts() || now - vm->heard < kShortCut))
       sightings.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
     if (sightings.sightings.size() == kSightingsPerMessage)
       send(DatagramKind::kSightings, message.from, now, std::exchange(sightings, {.after = message.after}));
@@ -67,11 +67,12 @@ void Node::take_answers(const Incoming& answers, Time now) {
   // What comes unasked is known at first hand.
   const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
   if (message.after != 0) {
-    detector_.note_round_trip(inquired, earliest_arrival(now));
-    detector_.note_prompt(message.from, inquired);
+    membership_.link.note_round_trip(inquired, earliest_arrival(now));
+    membership_.note_prompt(message.from, inquired);
   }
+  membership_.note_reports(message.reports, Load{message.through}, inquired, now);
   for (const WitnessReport& report : message.reports) {
-    if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
+    if (membership_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }
   Message behind;
   for (const VmSighting& sighting : message.sightings) {
@@ -85,7 +86,7 @@ void Node::take_answers(const Incoming& answers, Time now) {
     // Giving a VM up takes one step of its version, and any other change takes two.
     const auto [lower, higher] = std::minmax(vm->record.version, sighting.version);
     if (higher - lower > (vm->is_adrift() ? 1U : 0U)) continue;
-    if (note_sighting(sighting.key, heard)) detector_.recommend(vm->record.host.endpoint, message.from);
+    if (note_sighting(sighting.key, heard)) membership_.recommend(vm->record.host.endpoint, message.from);
   }
   if (!behind.sightings.empty()) send(DatagramKind::kPlacing, message.from, now, std::move(behind));
 }
@@ -100,7 +101,7 @@ bool Node::note_sighting(const AddressKey& key, Time time) {
   if (key.address.is_link_local()) return false;  // any router may have the same
   sighted_vms_[vm->record.host.endpoint].insert(key);
   const Endpoint& host = vm->record.host.endpoint;
-  detector_.set_vms_heard(host, last_sighted_on(host)->heard);
+  membership_.set_vms_heard(host, last_sighted_on(host)->heard);
   return true;
 }
 
@@ -123,21 +124,17 @@ const Directory::Dossier* Node::last_sighted_on(const Endpoint& host) const {
 void Node::weigh_sightings(Time now) {
   std::erase_if(sighted_vms_, [&](const auto& entry) {
     const Directory::Dossier* vm = last_sighted_on(entry.first);
-    detector_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);
-    return vm == nullptr || now - vm->heard > 2 * Detector::kPatience;
+    membership_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);
+    return vm == nullptr || now - vm->heard > 2 * kPatience;
   });
 }
 
 // A new agent would count such a VM's silence from when it went missing.
 void Node::remind_of_adrift_vms(const Endpoint& host, Time now) {
   Message message;
-  const auto was_heard = [&](const AddressRecord& record) {
-    const Directory::Dossier& vm = *directory_.dossier(record.key);
-    return vm.is_adrift() && now - vm.heard < patience_;
-  };
-  for (const AddressRecord& record : directory_.select(was_heard)) {
+  for (const Directory::Dossier* vm : directory_.adrift_and_heard_since(now - patience_)) {
     if (message.sightings.size() < kSightingsPerMessage)
-      message.sightings.push_back({record.key, record.version, now - directory_.dossier(record.key)->heard});
+      message.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
   }
   if (!message.sightings.empty()) send(DatagramKind::kSightings, host, now, std::move(message));
 }
@@ -145,11 +142,11 @@ void Node::remind_of_adrift_vms(const Endpoint& host, Time now) {
 void Node::tell_of_adrift_vms(Time now) {
   std::erase_if(adrift_heard_, [&](const auto& entry) {
     const Directory::Dossier* vm = directory_.dossier(entry.first);
-    return vm == nullptr || !has_no_voice(*vm) || now - entry.second > Detector::kPressingAt;
+    return vm == nullptr || !has_no_voice(*vm) || now - entry.second > kPressingAt;
   });
   for (const auto& [key, heard] : adrift_heard_) {
     const Message message{.sightings = {{key, directory_.find(key)->version, now - heard}}};
-    for (const Endpoint& host : detector_.reachable())
+    for (const Endpoint& host : membership_.reachable())
       send(DatagramKind::kSightings, host, now, message, bridge_to(host, now));
   }
 }

@@ -5,39 +5,40 @@
 #include <sys/stat.h>
 
 #include <sstream>
-#include <tuple>
 
-#include "agent/fleet/transport.hpp"
+#include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
-#include "base/standstill.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 constexpr int kFormat = 1;
-enum File : size_t { kWhole, kRecent, kDepartures, kDoubts, kPulse };
-constexpr std::array kNames{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts",
-                            "fleet.pulse"};
-constexpr Time kBetweenWrittenPulses = 900ms;
-// The recent changes reach back past the last whole directory, which may not have been written yet.
-constexpr size_t kChangesBetweenWholes = 256;
-constexpr size_t kMostRecent = 2 * kChangesBetweenWholes;
+constexpr const char* kLog = "fleet.log";
+constexpr const char* kNextLog = "fleet.log.new";
+constexpr const char* kDoubts = "fleet.doubts";
+constexpr const char* kHost = "fleet.host";
+constexpr const char* kPulse = "fleet.pulse";
+constexpr std::array kOlderRecords{"fleet.records", "fleet.recent"};
+constexpr const char* kOlderDepartures = "fleet.departures";  // where a missing VM is given as dead
+
+constexpr size_t kSlice = 1024;  // dossiers
+constexpr size_t kSlack = 64 << 10;
+constexpr Time kBetweenLooks = 1s;  // at whether to rewrite
 constexpr std::string_view kProbed = "last probed";
 constexpr Time kOrigin{};  // of the steady clock, which lasts as long as the boot
 
-std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
+std::vector<Membership::Suspect> parse_suspects(const std::string& text) try {
   std::istringstream lines(text);
-  std::vector<Detector::Suspect> suspects;
+  std::vector<Membership::Suspect> suspects;
   std::string host;
   Time::rep asked = 0;
   for (bool nearly = false; lines >> host >> asked >> nearly;) {
     suspects.push_back({Endpoint::parse(host), Time(asked), nearly});
   }
-  // Release 0.3.0 stops reading at the last line, and writes none such.
   if (const size_t last_line = text.find(kProbed); last_line != std::string::npos) {
     std::istringstream times(text.substr(last_line + kProbed.size()));
-    for (Detector::Suspect& suspect : suspects) {
+    for (Membership::Suspect& suspect : suspects) {
       if (Time::rep probed = 0; times >> probed) suspect.probed = Time(probed);
     }
   }
@@ -47,109 +48,148 @@ std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
   return {};
 }
 
-// A copy that has kept its original's times was made after it was last written.
-bool is_copy(const std::filesystem::path& path) {
-  constexpr unsigned kTimes = STATX_BTIME | STATX_MTIME;
-  struct statx file {};
-  return statx(AT_FDCWD, path.c_str(), 0, kTimes, &file) == 0 && (file.stx_mask & kTimes) == kTimes &&
-         std::tie(file.stx_btime.tv_sec, file.stx_btime.tv_nsec) >
-             std::tie(file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec);
+size_t record_size() {
+  return encode_records({AddressRecord()}, kOrigin).size();
+}
+
+struct stat facts_of(const base::Descriptor& file) {
+  struct stat facts {};
+  base::check(fstat(file.get(), &facts), "cannot look at {}", kLog);
+  return facts;
+}
+
+void append(const base::Descriptor& file, std::string_view bytes) {
+  while (!bytes.empty())
+    bytes.remove_prefix(base::check(write(file.get(), bytes.data(), bytes.size()), "cannot write {}", kLog));
+}
+
+// So that the log can grow until its next rewriting, even if the file system fills. It may be full already.
+void reserve_room(const base::Descriptor& log) {
+  const off_t size = facts_of(log).st_size;
+  std::ignore = fallocate(log.get(), FALLOC_FL_KEEP_SIZE, size, size + static_cast<off_t>(kSlack));
 }
 
 }  // namespace
 
-Store::Store(std::filesystem::path folder, uint64_t boot, int memfd)
-    : folder_(std::move(folder)),
-      header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)),
-      memory_(memfd) {}
+Store::Store(std::filesystem::path folder, uint64_t boot)
+    : folder_(std::move(folder)), header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)) {}
 
 Store::Contents Store::load() const {
-  Contents all{decode_records(read(kWhole), kOrigin), decode_records(read(kDepartures), kOrigin),
-               parse_suspects(read(kDoubts))};
-  std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(all.records));
+  Contents all{decode_records(read(kLog), kOrigin), parse_suspects(read(kDoubts)), std::nullopt};
+  for (const char* name : kOlderRecords)
+    std::ranges::copy(decode_records(read(name), kOrigin), std::back_inserter(all.records));
+  for (AddressRecord notice : decode_records(read(kOlderDepartures), kOrigin)) {
+    notice.stage = notice.fate == VmFate::kDead ? Stage::kMissing : Stage::kDeparted;
+    notice.fate = VmFate::kRunning;
+    all.records.push_back(notice);
+  }
+  if (const std::string raw = read(kHost); raw.size() == sizeof(Address))
+    all.address = Address::from(AF_INET6, raw.data());
   return all;
 }
 
-void Store::save_pulse(Time now) {
-  pulse_ = now;
-  memory_.write(kPulse, std::to_string(now.count()));
-  if (now - written_pulse_.load() >= kBetweenWrittenPulses) write_pulse(now);
-}
-
-void Store::write_pulse(Time now) {
-  written_pulse_ = now;
-  writer_.replace_file(folder_ / kNames[kPulse],
-                       fmt::format("{}{} {}\n", header_, now.count(), time(nullptr)));
-}
-
-// The VMs that a backup names may have been registered anew since. A restored file has a later time of change
-// than it says, unless its whole folder was moved back.
-Time Store::last_pulse_on_disk() const {
-  auto pulse = base::try_without_stalling([path = folder_ / kNames[kPulse], header = header_] {
-    struct stat file {};
-    const std::string bytes = stat(path.c_str(), &file) == 0 ? base::read_file(path) : "";
-    std::istringstream fields(bytes.starts_with(header) ? bytes.substr(header.size()) : "");
-    Time::rep steady = 0;
-    time_t written = 0;
-    return fields >> steady >> written && file.st_ctime <= written + 1 && !is_copy(path) ? Time(steady)
-                                                                                         : kNever;
-  });
-  return base::is_ready(pulse) ? pulse.get() : kNever;
-}
-
-bool Store::flush(Time limit) {
-  if (const Time now = steady_now(); now - pulse_.load() < kBetweenWrittenPulses) write_pulse(now);
-  return writer_.await_idle(limit);
-}
-
-Time Store::last_pulse() const {
-  const std::optional<std::string> text = memory_.read(kPulse);
-  return text ? Time(std::stoll(*text)) : last_pulse_on_disk();
-}
-
-std::string Store::read(size_t file) const {
-  std::optional<std::string> bytes = memory_.read(file);
-  if (!bytes) {
-    auto on_disk = base::try_without_stalling(
-        [path = folder_ / kNames.at(file)] { return exists(path) ? base::read_file(path) : ""; });
-    bytes = base::is_ready(on_disk) ? on_disk.get() : "";
+void Store::save(const std::vector<AddressRecord>& changed, const Directory& directory, Time now) try {
+  if (next_look_ == kNever) open_log();
+  if (state_ != State::kRewriting && now >= next_look_) {
+    next_look_ = now + kBetweenLooks;
+    if (needs_rewriting(directory)) begin_rewriting();
   }
-  return bytes->starts_with(header_) ? bytes->substr(header_.size()) : "";
+  const std::string bytes = encode_records(changed, kOrigin);
+  if (log_) append(log_, bytes);
+  if (state_ != State::kRewriting) return;
+  append(next_log_, bytes);
+  copy_slice(directory);
+} catch (const std::exception& error) {
+  if (!std::exchange(has_warned_, true)) log::warning("fleet_not_stored", {{"error", error.what()}});
+  state_ = State::kFailed;
+  next_look_ = now + kBetweenLooks;
+  log_.reset();
+  next_log_.reset();
+  unlink((folder_ / kNextLog).c_str());
 }
 
-void Store::write(size_t file, const std::string& body) {
-  std::string bytes = header_ + body;
-  memory_.write(file, bytes);
-  writer_.replace_file(folder_ / kNames.at(file), std::move(bytes));
+// A killed agent may have left a part of a record.
+void Store::open_log() {
+  base::Descriptor file(open((folder_ / kLog).c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
+  std::string header(header_.size(), '\0');
+  if (!file || ::read(file.get(), header.data(), header.size()) < 0 || header != header_) return;
+  const size_t size = facts_of(file).st_size;
+  base::check(ftruncate(file.get(), static_cast<off_t>(size - (size - header.size()) % record_size())),
+              "cannot cut {}", kLog);
+  log_ = std::move(file);
+  reserve_room(log_);
 }
 
-void Store::save(const std::vector<AddressRecord>& changed, const Directory& directory) {
-  if (changed.empty()) return;
-  recent_.insert(recent_.end(), changed.begin(), changed.end());
-  while (recent_.size() > kMostRecent) recent_.pop_front();
-  if (changed.size() < changes_until_whole_) {
-    changes_until_whole_ -= changed.size();
-  } else {
-    changes_until_whole_ = kChangesBetweenWholes;
-    write(kWhole, encode_records(directory.everything(), kOrigin));
-  }
-  write(kRecent, encode_records({recent_.begin(), recent_.end()}, kOrigin));
+bool Store::needs_rewriting(const Directory& directory) const {
+  if (!log_) return true;
+  const struct stat facts = facts_of(log_);
+  const size_t least = std::max(rewritten_, directory.size() * record_size());
+  return facts.st_nlink == 0 || static_cast<size_t>(facts.st_size) > 2 * least + kSlack;
 }
 
-void Store::save_departures(const std::vector<AddressRecord>& records) {
-  const std::string bytes = encode_records(records, kOrigin);
-  if (std::exchange(departures_, bytes) != bytes) write(kDepartures, bytes);
+void Store::begin_rewriting() {
+  next_log_ = base::open_file(folder_ / kNextLog, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+  append(next_log_, header_);
+  next_slice_ = {};
+  state_ = State::kRewriting;
 }
 
-void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) {
-  if (std::exchange(suspects_, hosts) == hosts) return;
+void Store::copy_slice(const Directory& directory) {
+  std::vector<AddressRecord> records;
+  const auto copy = [&](const Directory::Dossier& known) {
+    known.add_records(records);
+    if (known.delivers) records.push_back(known.notice());
+  };
+  const auto rest = directory.visit(copy, next_slice_, kSlice);
+  append(next_log_, encode_records(records, kOrigin));
+  next_slice_ = rest.value_or(AddressKey());
+  if (rest) return;
+  std::filesystem::rename(folder_ / kNextLog, folder_ / kLog);
+  log_ = std::move(next_log_);
+  reserve_room(log_);
+  rewritten_ = facts_of(log_).st_size;
+  state_ = State::kAppending;
+  has_warned_ = false;
+  for (const char* name : {kOlderRecords[0], kOlderRecords[1], kOlderDepartures})
+    unlink((folder_ / name).c_str());
+}
+
+void Store::save_suspects(const std::vector<Membership::Suspect>& hosts) {
+  if (suspects_ == hosts) return;
   std::string lines;
   std::string last_line(kProbed);
   for (const auto& [host, asked, nearly, probed] : hosts) {
     lines += fmt::format("{} {} {:d}\n", host.text(), asked.count(), nearly);
     last_line += fmt::format(" {}", probed.count());
   }
-  write(kDoubts, hosts.empty() ? "" : lines + last_line + '\n');
+  if (write(kDoubts, hosts.empty() ? "" : lines + last_line + '\n')) suspects_ = hosts;
+}
+
+void Store::save_address(const Address& address) const {
+  write(kHost, {address.bytes.begin(), address.bytes.end()});
+}
+
+void Store::save_pulse(Time now) const {
+  write(kPulse, std::to_string(now.count()));
+}
+
+Time Store::last_pulse() const {
+  Time::rep pulse = 0;
+  return std::istringstream(read(kPulse)) >> pulse ? Time(pulse) : kNever;
+}
+
+std::string Store::read(const char* name) const {
+  std::string bytes = exists(folder_ / name) ? base::read_file(folder_ / name) : "";
+  bytes.erase(0, bytes.starts_with(header_) ? header_.size() : bytes.size());
+  return bytes;
+}
+
+// The log's failure, which has the same cause, is reported.
+bool Store::write(const char* name, const std::string& body) const try {
+  base::replace_file(folder_ / name, {header_, body});
+  return true;
+} catch (const std::exception&) {
+  return false;
 }
 
 }  // namespace nearwire::fleet

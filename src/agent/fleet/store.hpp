@@ -1,20 +1,23 @@
-// The directory on disk, for the next agent of this boot: a host that crashes while this one's agent is down
-// cannot say which VMs it had. Losing the files costs nothing while other hosts are up.
+// What an agent leaves to the next of this boot: a host that crashes while this one's agent is down cannot
+// say which VMs it had. Losing the files costs nothing while other hosts are up. The folder must be in
+// memory, since each call writes at once.
 //
-// fleet.records has the whole directory, and is written now and then. fleet.recent has the last changes, and
-// is written at each. fleet.doubts has the hosts that have stopped answering, and fleet.departures the VMs
-// in transit. fleet.pulse says when the VMs' processes were last watched. Each begins with a line that gives
-// the format and the boot. No call waits for a stalled disk.
+// fleet.log has the directory. Each change is appended, and no call does more than a slice of any other work:
+//
+//   State       A call of `save`                    Next
+//   kAppending  appends                             kRewriting, once the log is too long or gone
+//   kRewriting  also copies a slice to a new log    kAppending, once that has taken the old one's place
+//   kFailed     does nothing, after an error        kRewriting, a little later
+//
+// fleet.doubts has the hosts that have stopped answering, and fleet.host this one's address. fleet.pulse says
+// when the VMs' processes were last watched. Each file begins with a line that gives the format and the boot.
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <filesystem>
 
-#include "agent/fleet/detector.hpp"
 #include "agent/fleet/directory.hpp"
-#include "agent/fleet/memory_copy.hpp"
-#include "base/background_writer.hpp"
+#include "agent/fleet/membership.hpp"
+#include "base/descriptor.hpp"
 
 namespace nearwire::fleet {
 
@@ -22,43 +25,43 @@ class Store {
  public:
   struct Contents {
     std::vector<AddressRecord> records;
-    std::vector<AddressRecord> departures;    // the records of the VMs that are leaving this host
-    std::vector<Detector::Suspect> suspects;  // so that a restart does not put their verdicts off
+    std::vector<Membership::Suspect> suspects;  // so that a restart does not put their verdicts off
+    std::optional<Address> address;             // that the last agent had
   };
 
-  // `memfd` is for a MemoryCopy, which is believed before the files.
-  Store(std::filesystem::path folder, uint64_t boot, int memfd = -1);
+  Store(std::filesystem::path folder, uint64_t boot);
 
-  // A file that is only on a stalled disk counts as empty.
+  // It also reads the files that releases up to 0.4.0 had in place of the log.
   [[nodiscard]] Contents load() const;
-  void save(const std::vector<AddressRecord>& changed, const Directory& directory);
-  void save_suspects(const std::vector<Detector::Suspect>& hosts);
-  void save_departures(const std::vector<AddressRecord>& records);
-  // When the VMs' processes were last being watched, for the next worker. Any thread may call these two. A
-  // new supervisor's is told a time up to a second earlier, unless the agent stopped in order.
-  void save_pulse(Time now);
+  // Call it often, with or without changes.
+  void save(const std::vector<AddressRecord>& changed, const Directory& directory, Time now);
+  void save_suspects(const std::vector<Membership::Suspect>& hosts);
+  void save_address(const Address& address) const;
+  // When the VMs' processes were last being watched. Any thread may call these two.
+  void save_pulse(Time now) const;
   [[nodiscard]] Time last_pulse() const;
 
-  // Waits until all that was saved has been written. False if that takes longer than `limit`.
-  bool flush(Time limit);
-
  private:
-  // What follows the header, or nothing if the file is not of this boot and format.
-  [[nodiscard]] std::string read(size_t file) const;
-  void write(size_t file, const std::string& body);
-  void write_pulse(Time now);
-  [[nodiscard]] Time last_pulse_on_disk() const;
+  enum class State { kAppending, kRewriting, kFailed };
 
-  std::filesystem::path folder_;
-  std::string header_;
-  MemoryCopy memory_;
-  base::BackgroundWriter writer_;
-  std::atomic<Time> pulse_ = kNever;
-  std::atomic<Time> written_pulse_ = kNever;
-  std::deque<AddressRecord> recent_;
-  size_t changes_until_whole_ = 0;
-  std::optional<std::vector<Detector::Suspect>> suspects_;  // as last saved
-  std::optional<std::string> departures_;                   // the same
+  // What follows the header, or nothing if the file is not of this boot and format.
+  [[nodiscard]] std::string read(const char* name) const;
+  bool write(const char* name, const std::string& body) const;  // NOLINT(modernize-use-nodiscard)
+  void open_log();
+  [[nodiscard]] bool needs_rewriting(const Directory& directory) const;
+  void begin_rewriting();
+  void copy_slice(const Directory& directory);
+
+  const std::filesystem::path folder_;
+  const std::string header_;
+  State state_ = State::kAppending;
+  base::Descriptor log_;
+  base::Descriptor next_log_;
+  AddressKey next_slice_;
+  size_t rewritten_ = 0;  // the log's size when it was
+  Time next_look_ = kNever;
+  bool has_warned_ = false;
+  std::optional<std::vector<Membership::Suspect>> suspects_;  // as last saved
 };
 
 }  // namespace nearwire::fleet

@@ -13,7 +13,7 @@ constexpr Time kLongestDoubt = 10s;
 // The last at that address, if a host saw it. One with no version was presumed, or came after the news of a
 // next owner.
 const AddressRecord* witnessed_death(const Directory::Dossier& vm) {
-  const AddressRecord* death = vm.record.fate == VmFate::kDead ? &vm.record : vm.death ? &*vm.death : nullptr;
+  const AddressRecord* death = vm.record.fate == VmFate::kDead ? &vm.record : vm.death.get();
   if (death == nullptr || !death->is_seen_death() || death->version == 0) return nullptr;
   return death != &vm.record && death->since < vm.predecessor_died ? nullptr : death;
 }
@@ -39,33 +39,25 @@ std::set<AddressKey> Strangers::with_aliases(std::set<AddressKey> peers) const {
 }
 
 bool Strangers::covers(const AddressKey& peer) const {
-  return peer.tenant == own_tenant_ && !peer.address.is_link_local() &&
-         node_.directory().find(peer) == nullptr;
+  if (peer.tenant != own_tenant_ || peer.address.is_link_local()) return false;
+  // A container that has been dumped here may be any host's by now.
+  const Directory::Dossier* known = node_.directory().dossier(peer);
+  return known == nullptr || (known->record.time_to_restore() != Time() && !known->missing_since);
 }
 
 bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
   if (vm.is_adrift()) return now < vm.missing_since.value_or(vm.learned) + patience_ + kLongestDoubt;
   if (vm.record.fate != VmFate::kRunning) return false;
-  const auto silence = node_.detector().silence_of(vm.record.host.endpoint);
+  const auto silence = node_.membership().silence_of(vm.record.host.endpoint);
   return !silence || now < silence->began + patience_ + kLongestDoubt;
 }
 
-std::vector<const Directory::Dossier*> Strangers::stand_ins(const Address& peer) {
-  if (!by_address_) {
-    by_address_.emplace();
-    const auto is_elsewhere = [this](const AddressRecord& record) { return record.host.boot != self_.boot; };
-    for (const AddressRecord& record : node_.directory().select(is_elsewhere)) {
-      by_address_->emplace(record.key.address, record.key);
-      by_address_->emplace(record.host.endpoint.address, record.key);
-    }
-  }
-  std::vector<const Directory::Dossier*> vms;
-  for (auto [next, end] = by_address_->equal_range(peer); next != end; ++next) {
-    const Directory::Dossier* known = node_.directory().dossier(next->second);
-    if (known == nullptr) continue;
-    if (next->second.address == peer || (!known->departed && known->record.anchor != kVanished))
-      vms.push_back(known);
-  }
+Directory::Dossiers Strangers::stand_ins(const Address& peer) const {
+  Directory::Dossiers vms = node_.directory().with_address(peer);
+  std::ranges::copy_if(
+      node_.directory().on_host(peer), std::back_inserter(vms),
+      [](const Directory::Dossier* vm) { return !vm->departed && vm->record.anchor != kVanished; });
+  std::erase_if(vms, [&](const Directory::Dossier* vm) { return vm->record.host.boot == self_.boot; });
   return vms;
 }
 

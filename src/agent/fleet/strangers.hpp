@@ -6,8 +6,6 @@
 // it had. The silence of either's host has them all asked. In both cases only their own silence ends them.
 #pragma once
 
-#include <map>
-
 #include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
@@ -21,7 +19,6 @@ class Strangers {
   Strangers(Node& node, const HostBoot& self, uint64_t own_tenant, Time patience)
       : node_(node), self_(self), own_tenant_(own_tenant), patience_(patience) {}
 
-  void note_change() { by_address_.reset(); }
   // Adds the keys by which the containers know these peers.
   [[nodiscard]] std::set<AddressKey> with_aliases(std::set<AddressKey> peers) const;
   // False if the peer is of another tenant, or its own tenant has a word on it.
@@ -31,14 +28,13 @@ class Strangers {
   std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries);
 
  private:
-  std::vector<const Directory::Dossier*> stand_ins(const Address& peer);
+  [[nodiscard]] Directory::Dossiers stand_ins(const Address& peer) const;
   [[nodiscard]] bool is_fresh_doubt(const Directory::Dossier& vm, Time now) const;
 
   Node& node_;
   const HostBoot self_;
   const uint64_t own_tenant_;
   const Time patience_;
-  std::optional<std::multimap<Address, AddressKey>> by_address_;  // each VM, by its own and by its host's
 };
 
 }  // namespace nearwire::fleet

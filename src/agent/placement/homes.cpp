@@ -8,6 +8,7 @@
 #include <ctime>
 #include <filesystem>
 #include <set>
+#include <thread>
 
 namespace nearwire::agent {
 namespace {
@@ -20,6 +21,15 @@ constexpr uint32_t kMostUnseenPlans = 10;
 // So does one that uses this much of a core and misses a whole plan. It is in a long computation, where it
 // cannot notice that it shares its core.
 constexpr double kComputing = 0.2;
+// A threaded process judges its home only as it uses rings. One that has used this many milliseconds of CPU
+// time without doing so may have many threads that compute on one core. It is looked at this often.
+constexpr int kMostUnjudged = 10;
+constexpr auto kGlanceInterval = std::chrono::milliseconds(10);
+// With fewer turns a second than this among them, Go programs' own looks cost less than the agent's would.
+constexpr double kFewestTurnsForVigils = 400;
+// Processes that use less than this share of their cores hardly miss their homes during a restart. See
+// journal/placement-trials.md.
+constexpr double kNeedsHomes = 0.2;
 
 // 0 if the process has ended.
 double cpu_seconds_of(pid_t process) {
@@ -61,9 +71,9 @@ std::vector<uint32_t> in_order_of_preference(const Cores& allowed) {
 
 void Homes::add(wire::Home& shared, pid_t process, Aside aside) {
   if (households_.empty() && is_enabled_) begin_planning();
-  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0, 0};
+  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0, 0, 0};
   // An earlier agent may have left it a home.
-  if (is_enabled_ && shared.plan.load() != 0 && !shared.taken.empty()) return keep_home(household);
+  if (is_enabled_ && !shared.cores.empty()) return keep_home(household);
   shared.plan.store(0);
   evict(household);
   shared.plan_seen.store(plan_ - kMostUnseenPlans - 1);
@@ -87,15 +97,55 @@ void Homes::keep_home(Household& household) const {
   shared.plan_seen.store(plan_);
 }
 
+void Homes::note_ring_share(wire::Home& shared, double share) {
+  if (const auto found = households_.find(&shared); found != households_.end())
+    found->second.dweller.ring_share = share;
+}
+
 void Homes::remove(wire::Home& shared) {
   const auto found = households_.find(&shared);
   if (found == households_.end()) return;
   shared.plan.store(0);
   evict(found->second);
+  vigils_.drop(shared.vigil);
   households_.erase(found);
   if (!households_.empty()) return;
   timer_.cancel();
   bystander_.avoid({});
+}
+
+// A process sees the silence only as it waits for rings, so it must first show that it keeps doing that.
+void Homes::remove_all_but_busy() {
+  constexpr int kRollCalls = 3;
+  constexpr auto kTimeToAnswer = std::chrono::milliseconds(20);
+  if (share_of_cores_used() < kNeedsHomes) return suspend_all();
+  for (int call = 0; call < kRollCalls && !households_.empty(); ++call) {
+    publish_plan();
+    std::this_thread::sleep_for(kTimeToAnswer);
+    for (auto next = households_.begin(); next != households_.end();) {
+      const auto& [shared, household] = *next++;
+      if (shared->plan_seen.load() != plan_ || household.dweller.is_threaded ||
+          household.dweller.home.empty())
+        remove(*shared);
+    }
+  }
+}
+
+double Homes::share_of_cores_used() const {
+  double share = 0;
+  for (const auto& [shared, household] : households_)
+    share += household.dweller.load / std::max(CPU_COUNT(reinterpret_cast<cpu_set_t*>(&shared->allowed)), 1);
+  return share;
+}
+
+// A guest ignores its home while there is no plan, and the next agent gives it back at once.
+void Homes::suspend_all() {
+  while (!households_.empty()) {
+    wire::Home& shared = *households_.begin()->first;
+    const Cores home = shared.cores;
+    remove(shared);
+    shared.cores = home;
+  }
 }
 
 std::vector<uint32_t> Homes::cores_in_use() const {
@@ -106,12 +156,23 @@ std::vector<uint32_t> Homes::cores_in_use() const {
 }
 
 void Homes::await_plan() {
-  timer_.expires_after(kPlanInterval);
+  timer_.expires_at(watches_threads_ ? Clock::now() + kGlanceInterval : planned_at_ + kPlanInterval);
   timer_.async_wait([this](const std::error_code& cancelled) {
     if (cancelled || households_.empty()) return;
+    Clock::now() < planned_at_ + kPlanInterval ? release_busy_threads() : plan();
     await_plan();
-    plan();
   });
+}
+
+void Homes::release_busy_threads() {
+  for (auto& [shared, household] : households_) {
+    if (!household.dweller.is_threaded || household.dweller.home.empty()) continue;
+    const uint16_t judged = shared->judged_ms.load();
+    if (std::exchange(household.judged_ms, judged) != judged || shared->is_overfull.load() != 0) continue;
+    const auto used = static_cast<int64_t>(1000 * cpu_seconds_of(household.process));
+    if (static_cast<int16_t>(used - judged) >= kMostUnjudged * std::ssize(household.dweller.home))
+      evict(household);
+  }
 }
 
 void Homes::plan() {
@@ -125,7 +186,8 @@ void Homes::plan() {
   }
   std::erase_if(planners_, [&](const auto& entry) { return !groups.contains(entry.first); });
 
-  const std::span<const double> idle = groups.empty() ? std::span<const double>{} : idle_.measure();
+  const auto idle = groups.empty() ? std::vector<double>() : bystander_.as_if_idle(idle_.measure());
+  watches_threads_ = false;
   for (const auto& [allowed, members] : groups) {
     std::vector<Dweller> dwellers;
     for (Household* member : members) dwellers.push_back(std::move(member->dweller));
@@ -138,12 +200,30 @@ void Homes::plan() {
       for (const uint32_t core : dwellers[index].home) home.add(core);
       if (members[index]->shared->cores != home) members[index]->shared->cores = home;
       members[index]->shared->is_overfull.store_release(planner.is_overfull() ? 1 : 0);
+      watches_threads_ |= dwellers[index].is_threaded && !home.empty();
       members[index]->dweller = std::move(dwellers[index]);
     }
   }
+  choose_vigils();
   bystander_.avoid(cores_in_use());
+  publish_plan();
+}
+
+void Homes::publish_plan() {
   plan_ = std::max(plan_ + 1, 1U);
   for (auto& [shared, household] : households_) shared->plan.store_release(plan_);
+}
+
+void Homes::choose_vigils() {
+  std::vector<wire::Vigil*> wanted;
+  double turn_rate = 0;
+  for (auto& [shared, household] : households_) {
+    if (shared->vigil.is_wanted.exchange(0) == 0) continue;
+    wanted.push_back(&shared->vigil);
+    turn_rate += household.dweller.turn_rate;
+  }
+  if (turn_rate < kFewestTurnsForVigils) wanted.clear();
+  vigils_.keep(wanted);
 }
 
 // True if the process is to be planned for.
@@ -164,6 +244,7 @@ bool Homes::measure(Household& household, double seconds) const {
     dweller.load = load;
     dweller.turn_rate = turn_rate;
   }
+  dweller.is_threaded = (household.shared->traits.load() & wire::Home::kThreaded) != 0;
   smooth(dweller.load, load);
   smooth(dweller.turn_rate, turn_rate);
   return true;
@@ -175,7 +256,9 @@ void Homes::evict(Household& household) {
   const Cores taken = std::exchange(household.shared->taken, {});
   const Cores seats = std::exchange(household.shared->seats, {});
   if (taken.empty() && seats.empty()) return;
-  household.aside([process = household.process, taken, seats, allowed = household.shared->allowed] {
+  const bool is_unconfined = (household.shared->traits.load() & wire::Home::kUnconfined) != 0;
+  const Cores allowed = is_unconfined ? wire::kEveryCore : household.shared->allowed;
+  household.aside([process = household.process, taken, seats, allowed] {
     release_threads(process, taken, seats, allowed);
   });
 }

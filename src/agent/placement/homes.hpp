@@ -9,6 +9,7 @@
 #include "agent/placement/bystander.hpp"
 #include "agent/placement/idle_meter.hpp"
 #include "agent/placement/planner.hpp"
+#include "agent/placement/vigils.hpp"
 #include "protocol/wire/home.hpp"
 
 namespace nearwire::agent {
@@ -18,14 +19,20 @@ class Homes {
   // Runs a job on the thread of the process's own VM, since the process decides how long it takes.
   using Aside = std::function<void(std::function<void()>)>;
 
-  explicit Homes(asio::io_context& loop) : timer_(loop) {}
+  explicit Homes(asio::io_context& loop) : timer_(loop), vigils_(loop) {}
 
   // Before the first `add`.
   void set_enabled(bool enabled) { is_enabled_ = enabled; }
+  // Keeps the agent off an earlier worker's homes, until it has made a plan of its own.
+  void keep_off(std::span<const uint32_t> cores) { bystander_.avoid(cores); }
 
   // `shared` must stay mapped until `remove`, which ends the process's placement.
   void add(wire::Home& shared, pid_t process, Aside aside);
   void remove(wire::Home& shared);
+  void note_ring_share(wire::Home& shared, double share);
+  // For an agent that stops, and may have no successor. Only the busy event loops of a loaded host keep their
+  // homes, which they leave after a second of its silence. It takes a few hundredths of a second.
+  void remove_all_but_busy();
 
   // The cores that are some process's home, in order.
   [[nodiscard]] std::vector<uint32_t> cores_in_use() const;
@@ -40,21 +47,29 @@ class Homes {
     Dweller dweller;
     double cpu_seconds = 0;  // at the last plan, or 0 if it was not measured then
     uint32_t turns = 0;      // the guest's count at the last plan
+    uint16_t judged_ms = 0;  // the guest's, at the last glance
   };
 
   void begin_planning();
   void keep_home(Household& household) const;
+  [[nodiscard]] double share_of_cores_used() const;
+  void suspend_all();
   void await_plan();
+  void release_busy_threads();
   void plan();
+  void publish_plan();
+  void choose_vigils();
   [[nodiscard]] bool measure(Household& household, double seconds) const;
   static void evict(Household& household);
 
   asio::steady_timer timer_;
+  Vigils vigils_;
   std::map<wire::Home*, Household> households_;
   std::map<decltype(wire::Cores::words), Planner> planners_;  // by the cores that their processes may use
   IdleMeter idle_;
   Bystander bystander_;
   bool is_enabled_ = false;
+  bool watches_threads_ = false;  // some threaded process has a home
   uint32_t plan_ = 1;
   Clock::time_point planned_at_;
 };

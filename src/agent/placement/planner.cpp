@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <utility>
 
 namespace nearwire::agent {
 namespace {
@@ -14,9 +15,19 @@ constexpr double kMeanWait = 110e-6;
 // than this, the mean wait shrinks in proportion, down to the next.
 constexpr double kCoresForMeanWait = 8;
 constexpr double kLeastMeanWait = 22e-6;
+// The time that rings save a request pays for that wait. So it also shrinks, by the square, when they carry
+// less than this share of the bytes. See journal/the-agent-and-the-tail.md.
+constexpr double kRingShareForMeanWait = 0.8;
 // No process's turns count as shorter or longer than these, which bounds how full a core is planned to be.
 constexpr double kShortestTurn = 15e-6;
 constexpr double kLongestTurn = 200e-6;
+// Threaded processes fill no more of a core than this. They gain by having one core each, however many the
+// hearth has, and a call to one takes several turns.
+constexpr double kThreadedShare = 1.0 / 3;
+// They get no homes if those whose turns are longer than this have such a share of the load. Those compute on
+// several cores at once, and the others' threads could not get out of their way.
+constexpr double kLongestThreadedTurn = 400e-6;
+constexpr double kMostInLongTurns = 0.25;
 // A single core also runs a request's parallel calls one after another, so it takes less.
 constexpr double kMostOnOneCore = 0.3;
 // Under this load nearly every message wakes an idle core anyway. So a third core costs nothing, if the host
@@ -32,6 +43,10 @@ constexpr double kSlack = 0.45;
 constexpr double kSaving = 0.3;
 // A smaller hearth must have this much more to spare.
 constexpr double kMargin = 0.05;
+// A load under this share of the last plan's is still falling. If it is only pausing, it must find its cores.
+// So the hearth does not shrink, and on a wide one nobody moves: idle processes' loads say nothing of their
+// work.
+constexpr double kFalling = 0.8;
 // The hearth changes when so many plans in a row have called for it.
 constexpr int kPatience = 3;
 // A mesh has this many processes for each core, none with more than this load, and leaves other work at most
@@ -39,12 +54,31 @@ constexpr int kPatience = 3;
 constexpr size_t kFewestInMesh = 2;
 constexpr double kLargestInMesh = 1.2;
 constexpr double kMostOtherWork = 1.0 / 6;
-// With longer turns than this, homes save a mesh too little to make up for its queues.
+// With longer turns than this, homes save a mesh too little to make up for its queues, unless it is threaded.
 constexpr double kLongestTurnInMesh = 100e-6;
 // The core that stays out is a large part of a small host. So a hearth must have this many cores to be
 // overfilled, and this many before its processes may no longer leave for that core.
 constexpr size_t kSmallestToOverfill = 3;
 constexpr size_t kSmallestToConfine = 6;
+// A smaller one takes that core too when its load would fill this much of the others, until it would fill
+// less than the next.
+constexpr double kTakesLastCore = 0.85;
+constexpr double kKeepsLastCore = 0.75;
+// A threaded mesh of any size does so at this share of those loads, since its homes are less even.
+constexpr double kSoonerIfThreaded = 0.75;
+// A crowd has this many processes for each core. Each finds the caches cold on any core, so all share the
+// whole hearth, where a turn waits only if every core is busy. See journal/a-shared-hearth.md.
+constexpr double kFewestInCrowd = 12;
+// Such a hearth has this many idle cores for the square root of its load, and is never fuller than the next.
+constexpr double kIdleForCrowd = 0.95;
+constexpr double kFullestForCrowd = 0.8;
+// A crowd keeps its way and its cores until it is off by this factor.
+constexpr double kCrowdsLeeway = 1.15;
+// A crowd is mostly on TCP if rings carry less than this share of its bytes. Homes then save too little to
+// make up for an unused core. See journal/placement-trials.md.
+constexpr double kMostlyOnTcp = 0.6;
+// So other work, which includes its processes that have no rings, gets this much of the core that stays out.
+constexpr double kLentToOtherWork = 0.75;
 // Cores whose loads or idle shares differ by less than this count as equal.
 constexpr double kEven = 0.12;
 // Other work that takes this much of a core has not made way for the hearth.
@@ -71,11 +105,31 @@ double typical_turn(const std::vector<Dweller>& dwellers) {
   return sum > 0 ? sum / total_load(dwellers) : kShortestTurn;
 }
 
+double threaded_load(const std::vector<Dweller>& dwellers, double shortest_turn = 0) {
+  double load = 0;
+  for (const Dweller& dweller : dwellers)
+    load += dweller.is_threaded && dweller.load > shortest_turn * dweller.turn_rate ? dweller.load : 0;
+  return load;
+}
+
+bool is_mostly_threaded(const std::vector<Dweller>& dwellers) {
+  return 2 * threaded_load(dwellers) > total_load(dwellers);
+}
+
+// A process counts in step with its load. Threaded ones gain from a home whatever carries their bytes.
+double ring_share(const std::vector<Dweller>& dwellers) {
+  double on_tcp = 0;
+  for (const Dweller& dweller : dwellers)
+    on_tcp += dweller.is_threaded ? 0 : dweller.load * (1 - dweller.ring_share);
+  return on_tcp > 0 ? 1 - on_tcp / total_load(dwellers) : 1;
+}
+
 // The share of each core that may be filled. At a share of b, a turn waits for b / (1 - b) others.
 double busy_share(const std::vector<Dweller>& dwellers, size_t host_cores) {
-  const double wait =
-      std::clamp(kMeanWait * kCoresForMeanWait / static_cast<double>(host_cores), kLeastMeanWait, kMeanWait);
-  return wait / (wait + typical_turn(dwellers));
+  const double for_cores = std::min(kCoresForMeanWait / static_cast<double>(host_cores), 1.0);
+  const double for_rings = std::min(ring_share(dwellers) / kRingShareForMeanWait, 1.0);
+  const double wait = std::max(kMeanWait * for_cores * for_rings * for_rings, kLeastMeanWait);
+  return std::min(wait / (wait + typical_turn(dwellers)), is_mostly_threaded(dwellers) ? kThreadedShare : 1);
 }
 
 size_t hearth_size_for(double load, double busy, size_t available) {
@@ -84,8 +138,13 @@ size_t hearth_size_for(double load, double busy, size_t available) {
   return std::max(fewest, static_cast<size_t>(std::ceil(load / busy)));
 }
 
+bool is_crowd(const std::vector<Dweller>& dwellers, size_t cores, double leeway = 1) {
+  return leeway * static_cast<double>(dwellers.size()) >= kFewestInCrowd * static_cast<double>(cores) &&
+         !is_mostly_threaded(dwellers);
+}
+
 bool is_mesh(const std::vector<Dweller>& dwellers, size_t cores, double free_cores) {
-  return dwellers.size() >= kFewestInMesh * cores && typical_turn(dwellers) <= kLongestTurnInMesh &&
+  return dwellers.size() >= kFewestInMesh * cores &&
          free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores) &&
          std::ranges::all_of(dwellers, [](const Dweller& dweller) { return dweller.load <= kLargestInMesh; });
 }
@@ -151,20 +210,61 @@ Planner::Planner(std::vector<uint32_t> cores, std::span<const Dweller> settled) 
 
 void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle) {
   const double load = total_load(dwellers);
+  wide_load_ *= kFalling;
+  if (load < kFalling * wide_load_) return;
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
-  const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
+  const bool computes = threaded_load(dwellers, kLongestThreadedTurn) > kMostInLongTurns * load;
+  const bool is_crowd_on_tcp = is_crowd(dwellers, cores_.size()) && ring_share(dwellers) < kMostlyOnTcp;
+  const double lent = is_crowd_on_tcp ? kLentToOtherWork : 0;
+  size_t most = computes ? 0 : std::clamp<size_t>(std::lround(free_cores + lent), 1, cores_.size()) - 1;
   const size_t needed = hearth_size_for(load, busy_share(dwellers, cores_.size()), most);
-  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
+  const bool has_short_turns = typical_turn(dwellers) <= kLongestTurnInMesh;
+  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores) &&
+                            (has_short_turns || is_mostly_threaded(dwellers));
+
+  const bool gathers = has_short_turns && !is_mostly_threaded(dwellers);
+  const bool is_short = may_overfill && gathers && needed > most;
+  const double full = (hearth_.size() > most ? kKeepsLastCore : kTakesLastCore) * static_cast<double>(most);
+  const bool takes_all = is_short && (most < kSmallestToConfine || is_crowd_on_tcp) && load > full;
+  if (takes_all || (may_overfill && !gathers && load > kSoonerIfThreaded * full)) ++most;
+  // A second core stays out for the agent.
+  const size_t wanted = gathers ? needed : std::max(needed + 1, std::min(most, dwellers.size() + 1)) - 1;
+  if (load < kFalling * std::exchange(last_load_, load)) roomy_plans_ = 0;
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
+  if (share_hearth(dwellers, idle, most)) return;
+  if (!gathers) tight_plans_ = kPatience;
   const bool has_room =
-      (may_overfill || needed <= most) && grow_and_settle(dwellers, idle, std::min(needed, most), most);
-  is_overfull_ = may_overfill && needed > most && hearth_.size() >= kSmallestToConfine;
-  if (has_room || may_overfill) return shrink_if_roomy(dwellers);
+      (may_overfill || needed <= most) && grow_and_settle(dwellers, idle, std::min(wanted, most), most);
+  is_overfull_ = takes_all || (is_short && hearth_.size() >= kSmallestToConfine);
+  wide_load_ = (has_room || may_overfill) && !gathers ? load : 0;
+  if (has_room || may_overfill) {
+    if (gathers) shrink_if_roomy(dwellers);
+    return;
+  }
   hearth_.clear();
   for (Dweller& dweller : dwellers) dweller.home.clear();
+}
+
+// False unless they are a crowd, and fit in `most` cores.
+bool Planner::share_hearth(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t most) {
+  const double load = total_load(dwellers);
+  const double leeway = is_shared_ ? kCrowdsLeeway : 1;
+  is_shared_ = is_crowd(dwellers, cores_.size(), leeway) &&
+               load < leeway * kFullestForCrowd * static_cast<double>(most);
+  if (!is_shared_) return false;
+  const auto size_for = [most](double some) {
+    return std::min(1 + static_cast<size_t>(some + kIdleForCrowd * std::sqrt(some)), most);
+  };
+  while (hearth_.size() < size_for(load)) add_core(idle);
+  roomy_plans_ = size_for(kCrowdsLeeway * load) < hearth_.size() ? roomy_plans_ + 1 : 0;
+  if (roomy_plans_ >= kPatience) hearth_.pop_back();
+  for (Dweller& dweller : dwellers) dweller.home = hearth_;
+  is_overfull_ = false;
+  wide_load_ = 0;
+  return true;
 }
 
 // False if a core is still full when the hearth has `most`.

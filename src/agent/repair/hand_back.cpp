@@ -9,6 +9,7 @@
 #include <random>
 
 #include "agent/repair/note.hpp"
+#include "agent/repair/probe.hpp"
 #include "agent/repair/repair.hpp"
 #include "base/log.hpp"
 #include "base/netns.hpp"
@@ -16,6 +17,7 @@
 #include "sockets/diag.hpp"
 #include "sockets/options.hpp"
 #include "sockets/segment.hpp"
+#include "sockets/socket_maps.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -98,6 +100,7 @@ class Attempt {
     if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)
       base::fail("a receive queue may hold {} bytes at most", kLargestReceiveQueue);
     check_rebuildable(socket_, flow(), note_.image.given_error != 0);
+    if (!has_mark(socket_, wire::kLastResortMark)) require_way_out_of_maps(socket_, flow());
     reservation_.emplace(socket_, bytes.size());
     note_.settings = Settings::of(socket_);
     note_.later_settings = LaterSettings::of(socket_);
@@ -128,10 +131,13 @@ class Attempt {
     or_reset([&] {
       note_.settings.restore(socket_);
       if (note_.stage != Stage::kRebuilt) raise_guard();
-      if (Guard::Time::clock::now() > note_.lapse) base::fail("the socket was left for too long");
+      if (Guard::Time::clock::now() > note_.lapse)
+        base::fail("the socket was left for too long, or in a map");
       finish();
     });
   }
+
+  [[nodiscard]] const std::optional<Probe>& unanswered() const { return unanswered_; }
 
  private:
   [[nodiscard]] const Flow& flow() const { return note_.image.flow; }
@@ -159,6 +165,15 @@ class Attempt {
     guard_.raise(std::array{flow(), stand_in(flow())}, note_.lapse, note_.stage == Stage::kImaged);
   }
 
+  // Only this process can learn whether a map has dropped bytes. So a successor must find the note lapsed.
+  void leave_maps() {
+    Note lapsed = note_;
+    lapsed.lapse = {};
+    file_.save(lapsed);
+    leave_socket_maps(socket_);
+    file_.save(note_);
+  }
+
   void finish() {
     Image& image = note_.image;
     if (note_.stage != Stage::kRebuilt) set_option(socket_, SOL_SOCKET, SO_MARK, Guard::kSilenced);
@@ -168,7 +183,7 @@ class Attempt {
       if (take_error(socket_, image)) file_.save(note_);
     }
     if (note_.stage == Stage::kImaged) {
-      rebuild(socket_, image);
+      rebuild(socket_, image, [&] { leave_maps(); });
       rebase(socket_, note_.positions);
       image.received.clear();
       image.outgoing.clear();
@@ -177,8 +192,10 @@ class Attempt {
     }
     if (has_mark(socket_, wire::kAbandonedMark)) base::fail("the socket's holders have stopped waiting");
     note_.later_settings->restore(socket_);
+    const auto probe = image.closed ? std::nullopt : std::optional(Probe(socket_, image));
     guard_.lift();
-    probe_peer(socket_, note_.image);
+    if (probe) probe->send();
+    if (probe && !probe->is_answered(socket_)) unanswered_ = probe;
     conclude(Phase::kDone);
   }
 
@@ -198,6 +215,8 @@ class Attempt {
       end_repair_mode(socket_, flow().local);
       note_.settings.restore(socket_);
       note_.later_settings->restore(socket_);
+      // A map would go on giving its reader later bytes, ahead of the error.
+      if (is_in_socket_map(socket_)) try_to_leave_socket_maps(socket_);
       stamp(Phase::kFailed);
       guard_.lift();
       abandon(socket_);
@@ -229,6 +248,7 @@ class Attempt {
   const std::function<void()>& done_;
   Guard guard_;
   std::optional<Reservation> reservation_;
+  std::optional<Probe> unanswered_;
 };
 
 // Unlike any that the socket's stamp has had, as good as surely.
@@ -251,7 +271,9 @@ void hand_back(int socket, std::string_view bytes, int error, const Oversight& o
   note.image.flow = flow_of(socket);
   note.image.given_error = error;
   NoteFile file(oversight.notes.empty() ? "" : NoteFile::path_for(note, oversight.notes));
-  Attempt(note, file, socket, oversight.done).begin(bytes, oversight.is_wanted);
+  Attempt attempt(note, file, socket, oversight.done);
+  attempt.begin(bytes, oversight.is_wanted);
+  if (const std::optional<Probe>& probe = attempt.unanswered()) oversight.unanswered(*probe);
 }
 
 void take_over(Note& note, NoteFile& file, int netns, int socket, const std::function<void()>& done) {

@@ -16,6 +16,7 @@ inline constexpr size_t kLargestReceiveQueue = size_t{64} << 20;
 
 struct Note;
 class NoteFile;
+class Probe;
 
 struct Oversight {
   // The folder for a note, from which another process can finish the work. Empty for none.
@@ -24,6 +25,8 @@ struct Oversight {
   std::function<bool()> is_wanted = [] { return true; };
   // Called as soon as the socket's holders may use it again. Nothing touches the socket afterwards.
   std::function<void()> done = [] {};
+  // Called after that, if the peer has not yet been heard from.
+  std::function<void(const Probe&)> unanswered = [](const Probe&) {};
 };
 
 // Blocks for some milliseconds, in which no other holder may use the socket. The stream's positions

@@ -5,20 +5,15 @@
 #include <poll.h>
 #include <sys/stat.h>
 
-#include <condition_variable>
-#include <deque>
-#include <future>
-#include <map>
-#include <mutex>
+#include <algorithm>
 #include <optional>
-#include <thread>
 
 #include "agent/repair/exclusive.hpp"
 #include "agent/repair/hand_back.hpp"
 #include "agent/repair/note.hpp"
+#include "agent/repair/probe.hpp"
 #include "agent/repair/spare_folder.hpp"
 #include "base/log.hpp"
-#include "base/standstill.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
@@ -56,8 +51,8 @@ bool has_hung_up(const base::Descriptor& connection) {
   return poll(&entry, 1, 0) > 0;
 }
 
-void serve(uint64_t vm, HandBackService::Request& request,
-           const std::function<std::filesystem::path()>& notes) {
+void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem::path& notes,
+           const base::JobQueue& probes) {
   std::optional<Exclusive> exclusive;
   const auto reply = [&](int error) {
     exclusive.reset();
@@ -82,7 +77,9 @@ void serve(uint64_t vm, HandBackService::Request& request,
       if (request.message.number == wire::HandBack::kUnmarked) return !has_hung_up(request.connection);
       return has_mark(socket, wire::kWantedMark, request.message.number);
     };
-    hand_back(socket, content_of(memfd), request.message.error, {notes(), is_wanted, [&] { reply(0); }});
+    const auto unanswered = [&](const Probe& probe) { keep_probing(probes, probe, request.netns); };
+    hand_back(socket, content_of(memfd), request.message.error,
+              {notes, is_wanted, [&] { reply(0); }, unanswered});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -116,132 +113,47 @@ std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder)
 
 }  // namespace
 
-// A note matters only if the agent dies, so a disk that has stalled must not hold up a hand-back.
-class HandBackService::Folder {
- public:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+HandBackService::HandBackService(const std::filesystem::path& store) : notes_(store / kFolderName) {}
 
-  // The spare one while the disk has stalled.
-  std::filesystem::path for_next_note() {
-    const std::lock_guard lock(mutex_);
-    if (trial_.valid() && !base::is_ready(trial_)) return spare_folder();
-    trial_ = base::try_without_stalling([file = path_ / "trial"] {
-      std::error_code left_to_the_note;
-      create_directories(file.parent_path(), left_to_the_note);
-      const base::Descriptor made(creat(file.c_str(), 0600));
-      unlink(file.c_str());
-    });
-    return base::is_ready(trial_) ? path_ : spare_folder();
-  }
-
- private:
-  std::filesystem::path path_;
-  std::mutex mutex_;
-  std::future<void> trial_;
-};
-
-// The jobs that wait, by the cookie of their VM's namespace. The mutex is never held while a job runs or
-// goes.
-class HandBackService::Queues : public std::enable_shared_from_this<Queues> {
- public:
-  // Calls `make_job` only if the job can be queued.
-  template <typename MakeJob>
-  bool add(uint64_t vm, size_t most_waiting, MakeJob make_job) {
-    const std::lock_guard lock(mutex_);
-    Queue& queue = queues_[vm];
-    if (queue.waiting.size() >= most_waiting) return false;
-    try {
-      if (queue.threads < kThreadsPerVm) {
-        std::thread(&Queues::work, shared_from_this(), vm).detach();
-        ++queue.threads;
-      }
-    } catch (const std::system_error&) {
-      if (queue.threads == 0) {
-        queues_.erase(vm);
-        return false;
-      }
-    }
-    queue.waiting.emplace_back(make_job());
-    return true;
-  }
-
-  void await_idle(std::chrono::milliseconds limit) {
-    std::unique_lock lock(mutex_);
-    idle_.wait_for(lock, limit, [this] { return queues_.empty(); });
-  }
-
- private:
-  using Job = std::packaged_task<void()>;
-  struct Queue {
-    std::deque<Job> waiting;
-    size_t threads = 0;
-  };
-
-  void work(uint64_t vm) {
-    std::unique_lock lock(mutex_);
-    Queue& queue = queues_.at(vm);
-    while (!queue.waiting.empty()) {
-      Job job = std::move(queue.waiting.front());
-      queue.waiting.pop_front();
-      lock.unlock();
-      std::exchange(job, {})();
-      lock.lock();
-    }
-    if (--queue.threads == 0) queues_.erase(vm);
-    idle_.notify_all();
-  }
-
-  std::mutex mutex_;
-  std::condition_variable idle_;
-  std::map<uint64_t, Queue> queues_;
-};
-
-HandBackService::HandBackService(const std::filesystem::path& state_folder)
-    : notes_(state_folder / "hand-backs"),
-      folder_(std::make_shared<Folder>(notes_)),
-      queues_(std::make_shared<Queues>()) {}
+const HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
+  std::erase_if(queues_, [](const auto& entry) {
+    return entry.second.requests.await_idle({}) && entry.second.probes.await_idle({});
+  });
+  return queues_[vm];
+}
 
 std::vector<base::Descriptor> HandBackService::submit(Request request) {
   const uint64_t vm = namespace_of(request.connection.get());
-  const auto make_job = [&] {
-    // A new note must not be taken for an earlier agent's.
-    return [vm, request = std::move(request), folder = old_notes_.valid() ? nullptr : folder_]() mutable {
-      serve(vm, request, [&] { return folder != nullptr ? folder->for_next_note() : spare_folder(); });
-    };
-  };
   std::vector<base::Descriptor> refused;
-  if (queues_->add(vm, kWaitingPerVm, make_job)) return refused;
+  if (const Queues& queues = queues_of(vm); queues.requests.waiting() < kWaitingPerVm) {
+    queues.requests.add([vm, request = std::move(request), notes = notes_, probes = queues.probes]() mutable {
+      serve(vm, request, notes, probes);
+    });
+    return refused;
+  }
   answer(request.connection, EAGAIN);
   for (base::Descriptor* each : {&request.connection, &request.socket, &request.memfd})
     refused.push_back(std::move(*each));
   return refused;
 }
 
-void HandBackService::take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket) {
-  find_namespace_ = std::move(find_namespace);
-  find_socket_ = std::move(find_socket);
-  take_over_each(files_in(spare_folder()));
-  old_notes_ = base::try_without_stalling([folder = notes_] { return files_in(folder); });
-  act_on_notes();
-}
-
-void HandBackService::act_on_notes() {
-  if (base::is_ready(old_notes_)) take_over_each(old_notes_.get());
-}
-
-void HandBackService::take_over_each(const std::vector<std::filesystem::path>& files) {
-  for (const auto& path : files) {
+void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
+                                      const SocketFinder& find_socket) {
+  std::vector<std::filesystem::path> notes = files_in(notes_);
+  std::ranges::copy(files_in(spare_folder()), std::back_inserter(notes));
+  for (const auto& path : notes) {
     const uint64_t vm = NoteFile::vm_of(path);
-    base::Descriptor netns = vm != 0 ? find_namespace_(vm) : base::Descriptor();
-    queues_->add(vm, SIZE_MAX, [&] {
-      return
-          [path, netns = std::move(netns), find_socket = find_socket_] { finish(path, netns, find_socket); };
-    });
+    base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor();
+    queues_of(vm).requests.add(
+        [path, netns = std::move(netns), find_socket] { finish(path, netns, find_socket); });
   }
 }
 
 void HandBackService::await_idle(std::chrono::milliseconds limit) {
-  queues_->await_idle(limit);
+  const auto end = std::chrono::steady_clock::now() + limit;
+  for (const auto& [vm, queues] : queues_)
+    queues.requests.await_idle(
+        std::chrono::ceil<std::chrono::milliseconds>(end - std::chrono::steady_clock::now()));
 }
 
 }  // namespace nearwire::sockets

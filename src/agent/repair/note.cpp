@@ -64,7 +64,7 @@ void NoteFile::save(const Note& note) {
   const Head head{static_cast<const Progress&>(note), static_cast<const Outline&>(note.image),
                   note.image.received.size()};
   try {
-    // Each time, since the state folder may have been emptied. The notes hold programs' bytes.
+    // Each time, since the folder may have been deleted. The notes hold programs' bytes.
     create_directories(path_.parent_path());
     permissions(path_.parent_path(), std::filesystem::perms::owner_all);
     base::replace_file(

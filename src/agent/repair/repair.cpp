@@ -13,6 +13,7 @@
 #include "agent/repair/repair_mode.hpp"
 #include "agent/repair/routing.hpp"
 #include "sockets/segment.hpp"
+#include "sockets/socket_maps.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -37,6 +38,10 @@ int disconnect(int socket) {
 
 uint8_t state_of(int socket) {
   return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_state;
+}
+
+void require_no_map(int socket) {
+  if (is_in_socket_map(socket)) base::fail("the socket has been put in a BPF socket map meanwhile");
 }
 
 Flow flow_to_rebuild(const Flow& flow, bool closed) {
@@ -121,11 +126,16 @@ class Builder {
         by_segments_(events == Events::kBySegments),
         received_end_(image.received_end + (image.fin_received && !by_segments_ ? 1 : 0)) {}
 
-  void build() {
+  void build(const std::function<void()>& leave_maps) {
     const std::string_view outgoing = image_.outgoing;
     {
       const Repairing repairing(socket_);  // so that the peer is sent nothing
+      // What a map holds for it would be dropped, or be read first.
+      require_no_map(socket_);
       reconnect();
+      // The cgroup's hooks have taken that for a new connection. A map that one has put it in would get the
+      // refills.
+      if (is_in_socket_map(socket_)) leave_maps();
       restore_options();
       restore_received();
       set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE);  // what goes there now counts as sent
@@ -297,13 +307,13 @@ class Builder {
   uint32_t received_end_;  // a FIN that is not restored has still taken its sequence number
 };
 
-void build(int socket, const Image& image) {
+void build(int socket, const Image& image, const std::function<void()>& leave_maps) {
   constexpr int kMostTries = 8;
   const base::Descriptor port = reserve_port(socket, image);
   Events events = Events::kBySegments;
   for (int tries = 1;; ++tries) {
     try {
-      return Builder(socket, image, events).build();
+      return Builder(socket, image, events).build(leave_maps);
     } catch (const SegmentLost&) {
       if (image.urgent) throw;
       LossyNamespaces::add(socket);
@@ -331,11 +341,12 @@ void check_rebuildable(int socket, const Flow& flow, bool is_failing) {
     throw std::system_error(ENOTCONN, std::generic_category(), "the socket is not connected yet");
   if (get_option<std::array<char, 16>>(socket, IPPROTO_TCP, TCP_ULP)[0] != 0)
     base::fail("the socket has an upper layer, such as kernel TLS");
+  if (is_in_socket_map(socket)) base::fail("the socket is in a BPF socket map");
   if (get_tcp(socket, TCP_REPAIR) != 0) base::fail("the socket is in repair mode already");
   find_route(socket, flow_to_rebuild(flow, is_failing || is_one_of(state, {State::kClosed})));
 }
 
-void rebuild(int socket, const Image& image) {
+void rebuild(int socket, const Image& image, const std::function<void()>& leave_maps) {
   const Kept locks(socket, SOL_SOCKET, SO_BUF_LOCK);
   const Kept low_water(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT);
   set_tcp(socket, TCP_NOTSENT_LOWAT, INT32_MAX);
@@ -349,12 +360,13 @@ void rebuild(int socket, const Image& image) {
       socket, SOL_SOCKET, SO_SNDBUFFORCE,
       std::min<size_t>(send_buffer + 8 * (image.outgoing.size() + kLargestPacket), INT32_MAX / 2));
   set_option<int>(socket, SOL_SOCKET, SO_RCVBUFFORCE, receive_room + kLargestPacket);
-  build(socket, image);
+  build(socket, image, leave_maps);
   // Repair mode belongs to the socket, so its holders could use it too. That is over now.
   if (get_tcp(socket, TCP_REPAIR) != 0 || flow_of(socket) != flow_to_rebuild(image.flow, image.closed) ||
       is_one_of(state_of(socket), {State::kListen, State::kSynSent})) {
     base::fail("a holder has meddled with the socket");
   }
+  require_no_map(socket);
   set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, send_buffer);
   // A buffer that the kernel tunes keeps room for the window that the peer was promised, within a bound:
   // a larger buffer invites a longer queue, which the next hand-back would turn into a larger buffer.
@@ -365,26 +377,6 @@ void rebuild(int socket, const Image& image) {
   polls(socket, POLLOUT);
   // Refilling the receive queue wakes nobody. Setting this option does, if there is enough to read.
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, get_option(socket, SOL_SOCKET, SO_RCVLOWAT));
-}
-
-// A keepalive that the socket knows nothing of. The kernel's own probe is sent only while both directions are
-// open. It also counts as an announcement of the receive window, which the peer ignores in such a segment, so
-// a peer that waits for room would never hear of it.
-void probe_peer(int socket, const Image& image) {
-  if (image.closed) return;
-  const uint32_t next = image.received_end + (image.fin_received ? 1 : 0);
-  const int promised = std::max(static_cast<int32_t>(image.window.rcv_wup + image.window.rcv_wnd - next), 0);
-  const auto window = static_cast<uint16_t>(std::min(promised >> image.receive_scale, UINT16_MAX));
-  struct stat inode {};
-  base::check(fstat(socket, &inode), "cannot find a socket's user");
-  const Steering steering{get_option<uint32_t>(socket, SOL_SOCKET, SO_BINDTOIFINDEX),
-                          get_option<uint32_t>(socket, SOL_SOCKET, SO_MARK), inode.st_uid,
-                          static_cast<uint8_t>(image.flow.remote.address.is_v4()
-                                                   ? get_option(socket, IPPROTO_IP, IP_TOS)
-                                                   : get_option(socket, IPPROTO_IPV6, IPV6_TCLASS))};
-  Proxies().try_to_send(
-      image.flow, steering,
-      {.flags = Segment::kAck, .sequence = image.outgoing_start - 1, .acknowledged = next, .window = window});
 }
 
 void end_repair_mode(int socket, const Endpoint& local) {
@@ -399,6 +391,12 @@ void end_repair_mode(int socket, const Endpoint& local) {
 
 void abandon(int socket) {
   disconnect(socket);
+  if (!is_in_socket_map(socket)) return;
+  // A read then looks for the error only once the map's queue is empty and the socket is shut.
+  std::vector<char> bytes(kLargestPacket);
+  while (polls(socket, POLLIN) && recv(socket, bytes.data(), bytes.size(), MSG_DONTWAIT) > 0) {
+  }
+  if (polls(socket, POLLERR)) shutdown(socket, SHUT_RD);
 }
 
 }  // namespace nearwire::sockets

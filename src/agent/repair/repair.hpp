@@ -11,12 +11,9 @@ void check_rebuildable(int socket, const Flow& flow, bool is_failing);
 
 // Whatever the socket holds is lost, so this can be made again after any of its steps. It changes the
 // LaterSettings. Afterwards the socket is out of repair mode, and has been seen to have the image's
-// addresses.
-void rebuild(int socket, const Image& image);
-
-// Once the Guard is lifted, asks the peer for an acknowledgement, which sets the send queue moving. A peer
-// whose reset the Guard has dropped answers with another.
-void probe_peer(int socket, const Image& image);
+// addresses. It calls `leave_maps` if a hook puts the socket in a BPF map, and cannot be made again until
+// that has returned.
+void rebuild(int socket, const Image& image, const std::function<void()>& leave_maps);
 
 // After a failure, in whatever state the functions above, or a holder that meddled, left the socket. If it
 // has another address than `local`, it is made useless.

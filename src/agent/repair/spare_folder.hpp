@@ -1,4 +1,4 @@
-// A folder in memory, for the notes that the state folder cannot take. The supervisor holds it, so it
+// A folder in memory, for the notes that the store has no room for. The supervisor holds it, so it
 // outlives a worker. It is a tmpfs that is mounted nowhere, and so ends with the supervisor.
 #pragma once
 
@@ -12,7 +12,7 @@ namespace nearwire::sockets {
 // the result. There is none if the system refuses.
 [[nodiscard]] base::Descriptor make_spare_folder();
 
-// For a worker. Empty if there is none, as under a supervisor of an earlier release.
+// For a worker. Empty if there is none.
 std::filesystem::path spare_folder();
 
 }  // namespace nearwire::sockets

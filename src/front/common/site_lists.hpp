@@ -28,6 +28,7 @@ enum Trait : uint32_t {
   kIsGenerator = 8,    // see rewriter/generators.hpp
   kWrapsMapping = 16,  // it defines mmap, so it may stand between a generator and the kernel
   kHasCallAmongConstants = 32,
+  kHasHiddenGenerator = 64,  // see rewriter/generators.hpp
 };
 
 class SiteList {

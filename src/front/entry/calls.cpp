@@ -14,6 +14,7 @@
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
+#include "guest/process/unseen.hpp"
 #include "guest/sys/deadline.hpp"
 #include "guest/sys/descriptor_listing.hpp"
 #include "guest/sys/evicted_call.hpp"
@@ -138,7 +139,9 @@ long nearwire_after_direct_wait(Frame& frame, Thread& thread) {
 
 long nearwire_restart(Frame& frame, Thread& thread) {
   guest::pay_wakes(thread);
-  frame.destination = Stub::for_address(frame.call_site)->code + Stub::kEnter;
+  frame.destination = frame.call_site == nearwire_unseen_call
+                          ? nearwire_unseen_enter
+                          : Stub::for_address(frame.call_site)->code + Stub::kEnter;
   return kElsewhere;
 }
 
@@ -148,12 +151,18 @@ long nearwire_handle(Frame& frame, Thread& thread) {
   frame.call.number = static_cast<uint32_t>(frame.call.number);
   thread.note.use = guest::use_of(frame.call);
   if (thread.note.use != guest::Use::kWaits || thread.in_vfork) return handle_call(frame, thread);
-  thread.wait_began = __builtin_ia32_rdtsc();
+  thread.wait_began = guest::ticks_now();
   thread.slow_call = &frame.call;
   const long result = handle_call(frame, thread);
   thread.slow_call = nullptr;
   return thread.held == guest::Evicting::kHeld ? guest::finish_evicted_call(frame.call, result, thread)
                                                : result;
+}
+
+long nearwire_handle_unseen(Frame& frame, Thread& thread) {
+  frame.call.number = static_cast<uint32_t>(frame.call.number);
+  guest::before_unseen_call(frame.call);
+  return nearwire_handle(frame, thread);
 }
 
 long nearwire_after_evicted_wait(Frame& frame, Thread& thread) {
@@ -183,7 +192,7 @@ void stand_aside(bool filters_all_threads) {
   Thread& thread = this_thread();
   if (thread.in_vfork) {
     thread.vfork_child_stands_aside = true;
-    return;
+    return guest::give_back_signals();
   }
   thread.is_asleep = true;  // so that another which has come here first does not wait for it
   const guest::Locked locked(aside_lock);

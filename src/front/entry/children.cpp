@@ -82,6 +82,7 @@ Thread* prepare_thread(const Request& request, const Birth& birth) {
   if (is_alone != 0) guest::prepare_to_sync_notes();
   child->births[child->birth_count++] = birth;
   is_alone = 0;
+  guest::before_new_thread(this_thread(), *child);
   return child;
 }
 
@@ -89,6 +90,7 @@ void in_child(Thread& thread, const Birth& birth) {
   if (birth.kind == Child::kThread) {
     become(thread);
     thread.id = static_cast<int32_t>(sys(SYS_gettid));
+    guest::in_new_thread(thread);
   }
   if (birth.kind == Child::kFork) {
     thread.id = 0;
@@ -104,6 +106,7 @@ void in_child(Thread& thread, const Birth& birth) {
 void in_parent(Thread& thread, const Birth& birth, long result) {
   if (birth.kind == Child::kThread) {
     if (result < 0) birth.thread->is_taken = false;
+    if (result > 0) guest::after_new_thread(thread, *birth.thread, static_cast<int>(result));
     return;
   }
   if (birth.kind == Child::kVfork) {
@@ -133,8 +136,8 @@ void expect_tiny_stacks() {
 }
 
 long before_child(Frame& frame, Thread& thread) {
-  guest::leave_home();
   const Request request = request_of(frame.call);
+  if (!request.has(CLONE_THREAD) || kind_of(request) != Child::kThread) guest::leave_home();
   Birth birth{.kind = kind_of(request),
               .clears_handlers = request.has(CLONE_CLEAR_SIGHAND),
               .was_in_vfork = thread.in_vfork,

@@ -14,6 +14,7 @@
 
 #include "front/entry/layout.h"
 #include "guest/sys/symbol.inc"
+#include "protocol/wire/backstop.h"
 
 .macro function name
   .type \name, @function
@@ -106,6 +107,7 @@
   jnz .Ldetour
   syscall
 .Lmade\@:
+  .quad BACKSTOP_MARK
   .pushsection nearwire_refusals, "a"
   .p2align 2
   .long .Lcheck\@ - ., .Lmade\@ - ., .Lrestart - .
@@ -284,7 +286,9 @@ function nearwire_enter_wait
   mov %edx, THREAD_DIRECT_WAIT_BEGAN + 4(%r11)
   mov %rcx, %rdx
   load rax, FRAME_RAX
+symbol nearwire_direct_wait
   direct_syscall
+symbol nearwire_direct_wait_end
   load_thread %r11
   load rcx, FRAME_SPARE
   testb $PATH_BITS - PATH_DIRECT, (%rcx)
@@ -293,6 +297,11 @@ function nearwire_enter_wait
   je 1f
   finish_call
 1:
+  sub $FRAME_RDI, %rcx  // see shorten_direct_wait
+  cmp %rsp, %rcx
+  jne 3f
+  load r10, FRAME_R10
+3:
   save rax, FRAME_SPARE
   call_with nearwire_after_direct_wait
 2:
@@ -317,6 +326,15 @@ function nearwire_enter_after_child
   build_frame
   save rax, FRAME_RAX
   call_with nearwire_after_child
+  unwind_without_frame
+
+// For nearwire_unseen.
+function nearwire_enter_unseen
+  cmpb $0, nearwire_stands_aside(%rip)
+  jne .Lpass
+  begin_call $NOTE_NO_DESCRIPTOR
+  save rax, FRAME_RAX
+  call_with nearwire_handle_unseen
   unwind_without_frame
 
 // For a call that takes a path or confines the process, which only the loader looks at.
@@ -461,6 +479,36 @@ symbol nearwire_delivered
   load_thread %r11
   jmp .Lpass_with_frame
 symbol nearwire_entries_end
+  .cfi_endproc
+
+// The stub for a call that the kernel's hook has turned back. It begins with the address after the program's
+// `syscall` in rcx. Nothing is known of the code there, so the flags are kept, as the kernel keeps them.
+function nearwire_unseen
+  .cfi_startproc
+  unwind_without_frame
+  lea -RED_ZONE(%rsp), %rsp
+  .cfi_def_cfa_offset RED_ZONE
+  push %rcx
+  .cfi_adjust_cfa_offset 8
+  .cfi_offset %rip, -RED_ZONE - 8
+  pushfq
+  .cfi_adjust_cfa_offset 8
+  cld
+symbol nearwire_unseen_enter
+  lea nearwire_unseen_call(%rip), %rcx
+  jmp nearwire_enter_unseen
+symbol nearwire_unseen_call
+  syscall
+  .quad BACKSTOP_MARK
+  mov (%rsp), %r11
+  popfq
+  .cfi_adjust_cfa_offset -8
+  pop %rcx
+  .cfi_adjust_cfa_offset -8
+  .cfi_register %rip, %rcx
+  lea RED_ZONE(%rsp), %rsp
+  .cfi_def_cfa_offset 0
+  jmp *%rcx
   .cfi_endproc
 
 // void nearwire_jump_to_handler(int signal, siginfo_t* info, ucontext_t* context, Handler handler)

@@ -23,8 +23,14 @@ struct Frame {
   // These two form a frame for profilers that follow rbp.
   long rbp;
   const uint8_t* call_site;  // the `syscall`. While signals are being delivered, where the thread will go on
-  uint8_t red_zone[128];     // the program's
+  uint8_t red_zone[RED_ZONE];  // the program's
 };
+
+// The stub for unseen calls, in entry.inc: its start, where it goes to its entry, and its `syscall`.
+extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_unseen[], nearwire_unseen_enter[],
+    nearwire_unseen_call[];
+// Around the `syscall` of an epoll wait's direct path.
+extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_direct_wait[], nearwire_direct_wait_end[];
 
 using guest::Thread;
 

@@ -43,6 +43,7 @@
 #define FRAME_RBP 64
 #define FRAME_CALL_SITE 72
 #define FRAME_SIZE 208  // with the program's red zone
+#define RED_ZONE 128
 #define BELOW_FRAME 64
 #define SHORT_PATH_STACK 2048
 

@@ -11,6 +11,8 @@
 
 #include "front/entry/frame.hpp"
 #include "front/rewriter/generated_code.hpp"
+#include "guest/process/unseen.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -46,6 +48,7 @@ void leave_entry(greg_t* registers) {
 
 void leave_stub(greg_t* registers) {
   const auto* address = guest::pointer<const uint8_t>(registers[REG_RIP]);
+  if (address == nearwire_unseen_call) registers[REG_RIP] = word(nearwire_unseen_enter);
   const Stub* stub = Stub::for_address(address);
   if (stub == nullptr) return;
   const Stub::View view = stub->view_from(address, guest::pointer<const uint8_t>(registers[REG_RCX]));
@@ -80,8 +83,39 @@ extern "C" const guest::Call* nearwire_begin_delivery(Thread& thread) {
   return &guest::begin_delivery(thread);
 }
 
+void shorten_direct_wait(ucontext_t& context) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  const Thread& thread = this_thread();
+  if ((registers[REG_RAX] != SYS_epoll_wait && registers[REG_RAX] != SYS_epoll_pwait) ||
+      registers[REG_RIP] < word(nearwire_direct_wait) || registers[REG_RIP] >= word(nearwire_direct_wait_end))
+    return;
+  // A free word of the frame stands in for the set's, and sends the entry where it restores the timeout.
+  Frame& frame = *guest::pointer<Frame>(registers[REG_RSP]);
+  if (std::exchange(frame.direct_result, word(&frame)) != word(&frame)) {
+    frame.call.arg[0] = PATH_BITS;
+    frame.call.arg[3] = registers[REG_R10];
+  }
+  const int64_t whole = guest::Deadline::milliseconds(frame.call.arg[3]);
+  registers[REG_R10] =
+      guest::to_milliseconds(guest::Deadline(whole, guest::start_of_direct_wait(thread)).remaining());
+}
+
 bool is_delivering(const ucontext_t& context) {
   return context.uc_mcontext.gregs[REG_RIP] == word(nearwire_delivered);
+}
+
+// `syscall` leaves the next instruction's address in rcx, and the kernel has set the thread back to make it
+// again.
+bool take_turned_back_call(ucontext_t& context) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  if (registers[REG_RCX] != registers[REG_RIP] + word(kSystemCallLength)) return false;
+  // The entry passes the calls of a thread that has a note.
+  const bool is_lost = this_thread().note.descriptor != guest::Note::kNone &&
+                       guest::would_skip_bytes(guest::call_of(registers[REG_RAX], registers[REG_RDI],
+                                                              registers[REG_RSI], registers[REG_RDX]));
+  if (is_lost) registers[REG_RAX] = -ECONNRESET;
+  registers[REG_RIP] = is_lost ? registers[REG_RCX] : word(nearwire_unseen);
+  return true;
 }
 
 bool mend_fault(const siginfo_t& info, ucontext_t& context) {

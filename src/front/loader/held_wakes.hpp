@@ -15,8 +15,14 @@ class HeldWakes {
   // `action` must return, and soon.
   template <typename Action>
   void watch_during(Action action) {
-    watchers_.fetch_add(1);
+    begin_watch();
     action();
+    end_watch();
+  }
+
+  // Some thread must be sure to end it soon.
+  void begin_watch() { watchers_.fetch_add(1); }
+  void end_watch() {
     watchers_.fetch_sub(1);
     release();
   }

@@ -81,10 +81,6 @@ class FirstStack {
     return entry->a_un.a_val;
   }
 
-  [[nodiscard]] bool comes_after(std::string_view name, std::string_view other) const {
-    return find(name) > find(other);
-  }
-
   // Removes a variable, and gives its value or null. `name` ends in an equals sign.
   const char* take(std::string_view name) {
     const char* value = value_in(environment_, name);
@@ -133,7 +129,7 @@ void show_to_debuggers(const char* path, const Image& image) {
   }
 }
 
-// A running program of an earlier release gives only the path.
+// A Route that could not pass the file on gives only the path.
 long open_program(const char* path, const char* descriptor) {
   if (descriptor == nullptr) return sys(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
   const std::string_view digits = descriptor;
@@ -221,19 +217,16 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   sys(SYS_arch_prctl, ARCH_SET_GS, &thread);
   const guest::HoldingSignals holding(thread);
   note_assurance(stack.environment());
+  static_cast<void>(filter_allows_guest());  // homes need its verdict
   first_environment = stack.environment();
   start_minding_reach(first_environment, true);
   const bool catches_calls = start_catching_calls();
-  // The loader of release 0.3.0 leaves the descriptor's variable to its program, whose own Route then adds
-  // the path behind it.
-  const bool is_descriptor_ours = stack.comes_after(kDescriptorVariable, kProgramVariable);
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);
   if (path == nullptr && script != nullptr) execute_script(script, stack);
   if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
   stack.take(kScriptVariable);
   const char* descriptor = stack.take(kDescriptorVariable);
-  if (!is_descriptor_ours) descriptor = nullptr;
   const OpenFile file(open_program(path, descriptor));
   const char* executed = script != nullptr ? script : path;
   // The Route that gave a descriptor has tried that file's label.

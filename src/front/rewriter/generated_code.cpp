@@ -8,6 +8,7 @@
 
 #include "front/common/system.hpp"
 #include "front/rewriter/generators.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/sys/fault_signals.hpp"
 
 namespace nearwire::front {
@@ -17,18 +18,25 @@ namespace {
 constexpr size_t kMostSearched = 4UL << 20;
 
 volatile bool is_settled;
+volatile bool is_unsafe;
+
+// The kernel's hook turns back only reads and writes, so it excuses no code of an unknown program's.
+Coverage coverage_of_unsearchable() {
+  return has_hidden_generator() && guest::rely_on_backstop() ? Coverage::kAll : Coverage::kPart;
+}
 
 // A file's mapping may reach past its end, where it has no bytes yet.
-Coverage search(Code code) {
-  if (code.size() > kMostSearched) return Coverage::kPart;
+bool is_searchable(Code code) {
+  if (code.size() > kMostSearched) return false;
   for (size_t at = 0; at < code.size(); at += kPage) {
-    if (uint8_t byte = 0; !guest::copy_from_outside(&byte, &code[at], 1)) return Coverage::kPart;
+    if (uint8_t byte = 0; !guest::copy_from_outside(&byte, &code[at], 1)) return false;
   }
-  return coverage_if_unchanged(code);
+  return true;
 }
 
 void settle(Coverage coverage) {
   if (coverage == Coverage::kAll || is_settled) return;
+  is_unsafe = true;
   settle_for(coverage);
   if (!this_thread().in_vfork) is_settled = true;
 }
@@ -62,6 +70,10 @@ bool minds_generated_code() {
   return !is_settled;
 }
 
+bool has_unsafe_generated_code() {
+  return is_unsafe;
+}
+
 JudgingMapping::JudgingMapping(const guest::Call& call, const Activation& wrapper) {
   const bool is_exempt = is_for_stack(call);
   this_thread().maps_for_generator = asks_for_code(call) && is_called_by_generator(wrapper);
@@ -73,11 +85,12 @@ JudgingMapping::~JudgingMapping() {
 }
 
 void meet_unsearchable_code() {
-  if (!this_thread().maps_for_generator) settle(Coverage::kPart);
+  if (!is_settled && !this_thread().maps_for_generator) settle(coverage_of_unsearchable());
 }
 
 void meet_generated_code(Code code) {
-  if (!is_settled && !this_thread().maps_for_generator) settle(search(code));
+  if (is_settled || this_thread().maps_for_generator) return;
+  settle(is_searchable(code) ? coverage_if_unchanged(code) : coverage_of_unsearchable());
 }
 
 void EarlierCode::add(const MapsLine& line) {
@@ -86,13 +99,16 @@ void EarlierCode::add(const MapsLine& line) {
       line.is_shared ||
       (!line.path.empty() && !ElfFile(OpenFile(line.path.data()).descriptor()).has_our_format());
   is_writable_ |= is_writable;
-  found_ = std::max(
-      found_, may_change || (line.protection & PROT_READ) == 0 ? Coverage::kPart : search(line.pages()));
-  if (found_ == Coverage::kAll && is_writable && !is_generators_heap(line.pages())) found_ = Coverage::kPart;
+  const bool is_searched = !may_change && (line.protection & PROT_READ) != 0 && is_searchable(line.pages());
+  if (is_searched) found_ = std::max(found_, coverage_if_unchanged(line.pages()));
+  is_unsearchable_ |= !is_searched || (is_writable && !is_generators_heap(line.pages()));
 }
 
 Coverage EarlierCode::coverage() const {
-  return is_writable_ && !has_generator() ? std::max(found_, Coverage::kPart) : found_;
+  const bool is_unknown = is_unsearchable_ || (is_writable_ && !has_generator());
+  const Coverage coverage = is_unknown && found_ == Coverage::kAll ? coverage_of_unsearchable() : found_;
+  if (coverage != Coverage::kAll) is_unsafe = true;
+  return coverage;
 }
 
 }  // namespace nearwire::front

@@ -2,7 +2,7 @@
 //
 // Memory is searched as it becomes executable. Memory that can be written while it is executable could gain a
 // `syscall` at any time, so it is allowed only to the generators of generators.hpp, when they ask for it
-// themselves.
+// themselves. Under the kernel's hook it is also allowed to a process that has a hidden generator.
 #pragma once
 
 #include "front/rewriter/maps_line.hpp"
@@ -14,6 +14,8 @@ namespace nearwire::front {
 
 // False once the process has gone to TCP for generated code.
 bool minds_generated_code();
+// Whether any has been found that keeps the process on TCP.
+bool has_unsafe_generated_code();
 
 // Lasts as long as a call that changes mappings. If a generator has made it, the two functions below do
 // nothing meanwhile.
@@ -40,6 +42,7 @@ class EarlierCode {
  private:
   Coverage found_ = Coverage::kAll;
   bool is_writable_ = false;
+  bool is_unsearchable_ = false;
 };
 
 }  // namespace nearwire::front

@@ -22,12 +22,16 @@ constexpr KnownSymbol kKnownSymbols[] = {
     {"zend_jit_status", kIsGenerator},     // PHP's compiler
     {"zend_execute_ex", kIsGenerator},     // PHP, which may have a PCRE of its own
     {"ruby_run_node", kIsGenerator},       // YJIT
+    {"coreclr_initialize", kIsGenerator},  // .NET
     {"luaJIT_setmode", kIsGenerator},
     {"pcre2_jit_compile", kIsGenerator},
     {"pcre_jit_exec", kIsGenerator},
     {"ffi_closure_alloc", kIsGenerator},
     {"Java_com_sun_jna_Native_registerMethod", kIsGenerator},  // JNA, which may have a libffi of its own
-    {"mmap64", kWrapsMapping},                                 // libc, a sanitizer or an allocator
+    {"pypy_main_startup", kHasHiddenGenerator},
+    {"ruby_run_node", kHasHiddenGenerator},      // YJIT may map its memory before the first trigger
+    {"DotNetRuntimeInfo", kHasHiddenGenerator},  // a single-file .NET program
+    {"mmap64", kWrapsMapping},                   // libc, a sanitizer or an allocator
 };
 
 struct KnownCode {
@@ -47,6 +51,10 @@ uint32_t traits_at(const uint8_t* address) {
   const auto* known =
       std::ranges::find_if(known_code, [=](const KnownCode& each) { return each.holds(address); });
   return known != std::end(known_code) ? known->traits : 0;
+}
+
+bool has_code_with(Trait trait) {
+  return std::ranges::any_of(known_code, [=](const KnownCode& known) { return (known.traits & trait) != 0; });
 }
 
 // libffi calls any function for a program, but through a register.
@@ -121,7 +129,7 @@ uint32_t generator_traits_of(const FileImage& file) {
 }
 
 void note_generator(uint32_t traits, Code code) {
-  traits &= kIsGenerator | kWrapsMapping;
+  traits &= kIsGenerator | kHasHiddenGenerator | kWrapsMapping;
   // What was there has been unloaded.
   for (KnownCode& known : known_code) {
     if (!known.holds(code.data()) && !KnownCode{code, 0}.holds(known.code.data())) continue;
@@ -134,8 +142,11 @@ void note_generator(uint32_t traits, Code code) {
 }
 
 bool has_generator() {
-  return std::ranges::any_of(known_code,
-                             [](const KnownCode& known) { return (known.traits & kIsGenerator) != 0; });
+  return has_code_with(kIsGenerator);
+}
+
+bool has_hidden_generator() {
+  return has_code_with(kHasHiddenGenerator);
 }
 
 bool is_called_by_generator(Activation wrapper) {

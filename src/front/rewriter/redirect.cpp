@@ -9,6 +9,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
 #include "front/entry/children.hpp"
+#include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/generators.hpp"
 #include "front/rewriter/stubs.hpp"
 
@@ -102,7 +103,9 @@ bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {
 }  // namespace
 
 void settle_for(Coverage coverage) {
-  if (coverage == Coverage::kPart) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  if (coverage == Coverage::kPart)
+    guest::keep_process_on_tcp(has_unsafe_generated_code() ? wire::Reason::kGeneratedCode
+                                                           : wire::Reason::kRawSystemCalls);
   if (coverage == Coverage::kNone) stand_aside();
 }
 

@@ -6,6 +6,7 @@
 #include <climits>
 #include <span>
 
+#include "guest/link/hang_up.hpp"
 #include "guest/link/session.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/sys/descriptors.hpp"
@@ -66,15 +67,15 @@ bool BellSet::are_scarce() {
 bool BellSet::add(Mapping& mapping) {
   if (bells_.has(index_of(mapping))) return true;
   const Locked locked(process_lock);
-  return live_mappings.has(index_of(mapping)) &&
-         register_tagged(epoll_, mapping.bell, kEdge, index_of(mapping)) && bells_.add(index_of(mapping));
+  return live_mappings.has(index_of(mapping)) && register_bell(epoll_, mapping) &&
+         bells_.add(index_of(mapping));
 }
 
 // Closing the bell would not do it, since the other side has it open too.
 void BellSet::remove(const Mapping& mapping) {
   if (!bells_.has(index_of(mapping))) return;
   bells_.remove(index_of(mapping));
-  sys(SYS_epoll_ctl, epoll_, EPOLL_CTL_DEL, mapping.bell, nullptr);
+  unregister_bell(epoll_, mapping);
 }
 
 long BellSet::drain(const MappingSet& needed, int64_t timeout) {
@@ -84,6 +85,7 @@ long BellSet::drain(const MappingSet& needed, int64_t timeout) {
   for (const epoll_event& event : std::span(fired, std::max(count, 0L))) {
     const uint32_t index = Tag{event.data.u64}.index();
     if (index == Tag::kInnerSet) hear_kernel();
+    if (index == Tag::kHangUp) end_deaf_sleeps();
     if (index >= kMaxMappings || needed.has(index)) continue;
     const Locked locked(process_lock);
     remove(mappings[index]);

@@ -19,7 +19,8 @@ struct Tag {
   // Lower indexes stand for the bells of those mappings.
   static constexpr uint32_t kProcessBell = kMaxMappings;
   static constexpr uint32_t kInnerSet = kMaxMappings + 1;
-  static constexpr uint32_t kEviction = kMaxMappings + 2;
+  static constexpr uint32_t kHangUp = kMaxMappings + 2;  // see link/hang_up.hpp
+  static constexpr uint32_t kEviction = kMaxMappings + 3;
 
   uint64_t value;
 

@@ -8,9 +8,13 @@
 //
 // - when a thread's turns keep starting late or running long, so a rise in load needs no agent, unless the
 //   host is too full for that to help;
+// - when several of its threads use rings, and have nearly filled the home since the last review;
 // - when its home changes, or its agent falls silent; and
 // - before any call that could see an affinity or a policy, or pass them on, so the program never meets a
-// home.
+//   home. If the call concerns only its own thread, just that one steps out.
+//
+// A new thread is free, unless the process keeps starting threads that go on to use rings, as for each call
+// that it makes. Those share their parent's home.
 //
 // A blocking thread that takes turns with one peer may take a seat instead: one core, which the numbers of
 // its channel and slot pick from those that it may use. Its peer picks the same, so the two share a core as
@@ -30,26 +34,53 @@ namespace nearwire::guest {
 // A turn is late if its bytes waited this long for it, or if the turn before took four times as long.
 inline constexpr uint64_t kLateTurn = to_ticks(700 * kMicrosecond);
 
+// Where several threads of a process wait for rings, as in Go or a pool of workers, one also sleeps elsewhere
+// between its waits, so its turns' lengths say nothing. Its bytes may wait this many times as long, since it
+// also queues behind the others. What shows that such a process needs more cores is its CPU time.
+inline constexpr int64_t kPatienceInCompany = 2;
+
 void review_home(Thread& thread, uint64_t delay);
 
 // At the end of a wait for rings. The wait was entered at `entered_at`, and the oldest bytes that it found
-// arrived at `ready_at`. All three are readings of the time-stamp counter.
+// arrived at `ready_at`. All three are ticks of the guest's clock.
 inline void begin_turn(Thread& thread, int64_t entered_at, uint64_t ready_at, int64_t now) {
   HomeState& own = thread.waits.home;
-  const int64_t waited = now - std::max<int64_t>(std::min<uint64_t>(ready_at, now), entered_at);
-  const auto delay = std::max<int64_t>({waited, (entered_at - own.turn_began_at) / 4, 0});
-  own.turn_began_at = now;
+  const int64_t age = now - static_cast<int64_t>(std::min<uint64_t>(ready_at, now));
+  const int64_t long_turn = (entered_at - std::exchange(own.turn_began_at, now)) / 4;
   ++own.turns;
-  if (static_cast<uint64_t>(delay) >= kLateTurn || own.lateness > 0 || now >= own.review_at)
-    review_home(thread, delay);
+  if (age < word(kLateTurn) && long_turn < word(kLateTurn) && own.lateness == 0 && now < own.review_at)
+    return;
+  review_home(thread, own.has_company ? age / kPatienceInCompany
+                                      : std::max<int64_t>({std::min(age, now - entered_at), long_turn, 0}));
+}
+
+// When a thread of a process with several wakes a peer. A pool's worker may write and never wait for a ring.
+inline void note_waking(Thread& thread) {
+  constexpr uint8_t kBetweenLooks = 4;
+  HomeState& own = thread.waits.home;
+  if (thread.waits.held.is_event_loop || thread.in_vfork || ++own.wakings <= kBetweenLooks) return;
+  own.wakings = 0;
+  const auto now = static_cast<int64_t>(ticks_now());
+  if (now < own.review_at) return;
+  own.turn_began_at = now;
+  review_home(thread, 0);
 }
 
 // For the calling thread. Both ends of a connection give the same `number`.
 void take_seat(Thread& thread, uint64_t number);
 void leave_seat(Thread& thread);
 
-// Before a call that reads or sets an affinity or a policy, or starts a thread, a child or a program.
+// Before a call that reads or sets an affinity or a policy, or starts a child or a program.
 void leave_home();
+// Before one that reads only the calling thread's. The others stay.
+void step_out();
+// For a process that lacks an agent, and may have no rings left to wait for.
+void leave_home_if_agent_is_silent();
+
+// Before the call that starts a thread, and then in each of the two before it runs the program.
+void before_new_thread(Thread& parent, Thread& child);
+void after_new_thread(const Thread& parent, Thread& child, int id);
+void in_new_thread(Thread& thread);
 
 // In the child of a fork.
 void forget_home();

@@ -4,16 +4,20 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 #include "guest/link/growable.hpp"
+#include "guest/link/hang_up.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 
-constinit Mapping mappings[kMaxMappings]{};
+constinit Mapping* mappings;
+constinit Atomic<uint32_t> mappings_reach;
 MappingSet live_mappings;
 MappingSet ended_mappings;
+MappingSet relayed_mappings;
 
 namespace {
 
@@ -55,7 +59,9 @@ bool may_take(size_t bytes, bool is_growth = false) {
 
 bool map_blocks(Mapping& mapping, uint32_t blocks) {
   const size_t before = bytes_with(mapping.view.mapped_blocks.load());
-  if (bytes_with(blocks) <= before || !lengthen(mapping.shared, before, bytes_with(blocks))) return false;
+  if (blocks > mapping.most_blocks || bytes_with(blocks) <= before ||
+      !lengthen(mapping.shared, before, bytes_with(blocks)))
+    return false;
   address_space += bytes_with(blocks) - before;
   mapping.view.mapped_blocks.store(blocks);
   return true;
@@ -64,9 +70,9 @@ bool map_blocks(Mapping& mapping, uint32_t blocks) {
 // Maps well ahead of the agent's grants if the limit allows, and otherwise just as far as it wants to grant.
 bool map_ahead(Mapping& mapping) {
   channel::Header& header = mapping.shared->header;
-  const uint32_t wanted = std::min(header.blocks_wanted.load(), channel::kBlocks);
+  const uint32_t wanted = std::min(header.blocks_wanted.load(), mapping.most_blocks);
   const uint32_t before = mapping.view.mapped_blocks.load();
-  for (const uint32_t blocks : {channel::blocks_to_map(wanted), wanted}) {
+  for (const uint32_t blocks : {std::min(channel::blocks_to_map(wanted), mapping.most_blocks), wanted}) {
     const bool is_growth = before > 0 || blocks > wanted;
     if (blocks <= before || !may_take(bytes_with(blocks) - bytes_with(before), is_growth)) continue;
     if (!map_blocks(mapping, blocks)) continue;
@@ -77,14 +83,22 @@ bool map_ahead(Mapping& mapping) {
 }
 
 Mapping* unused_mapping() {
-  for (Mapping& mapping : mappings) {
-    if (!mapping.in_use) return &mapping;
+  if (mappings == nullptr) mappings = static_cast<Mapping*>(map_private(kMaxMappings * sizeof(Mapping)));
+  if (mappings == nullptr) return nullptr;
+  for (Mapping& mapping : std::span(mappings, kMaxMappings)) {
+    if (mapping.in_use) continue;
+    mappings_reach.store(std::max(mappings_reach.load(), index_of(mapping) + 1));
+    return &mapping;
   }
   return nullptr;
 }
 
 void close_bells(Mapping& mapping) {
   close_private(mapping.bell);
+  if (mapping.joins_two_kernels) {
+    mapping.device_bell.close();
+    relayed_mappings.remove(index_of(mapping));
+  }
   const Locked locked(mapping.their_bell_lock);
   close_private(mapping.their_bell);
 }
@@ -102,15 +116,8 @@ void clear(Mapping& mapping) {
   mapping.in_use = false;
 }
 
-bool map_sockets(Mapping& mapping) {
-  if (!mapping.sockets.empty()) return true;
-  auto* sockets = static_cast<Atomic<Socket*>*>(map_private(channel::kSlots * sizeof(Atomic<Socket*>)));
-  if (sockets != nullptr) mapping.sockets = {sockets, channel::kSlots};
-  return sockets != nullptr;
-}
-
 bool map_shared(Mapping& mapping, int memory) {
-  if (!map_sockets(mapping)) return false;
+  if (!mapping.sockets.prepare()) return false;
   if (mapping.shared == nullptr && !may_take(kControlBytes)) return false;
   void* shared = map_growable(memory, 0, kControlBytes, index_of(mapping), mapping.shared);
   if (shared == nullptr) return false;
@@ -126,23 +133,42 @@ bool map_shared(Mapping& mapping, int memory) {
 
 }  // namespace
 
+bool Tenants::prepare() {
+  if (later_ == nullptr)
+    later_ = static_cast<Atomic<Socket*>*>(map_private(channel::kSlots * sizeof *later_));
+  return later_ != nullptr;
+}
+
+void Tenants::forget() {
+  for (uint32_t slot = 0; slot < reach_; ++slot) {
+    if (at(slot) != nullptr) set(slot, nullptr);
+  }
+}
+
 size_t address_space_limit() {
   rlimit limit{};
   sys(SYS_prlimit64, 0, RLIMIT_AS, nullptr, &limit);
   return limit.rlim_cur;
 }
 
-Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
+Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int session) {
   Mapping* mapping = unused_mapping();
   if (mapping != nullptr) {
-    mapping->id = id;
-    mapping->side = side;
+    mapping->id = grant.channel;
+    mapping->side = grant.side % 2;
+    mapping->most_blocks = grant.most_blocks != 0 ? grant.most_blocks : channel::kBlocks;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
+    mapping->was_shown = false;
     mapping->bell = private_copy(descriptors[1]);
-    mapping->their_bell = private_copy(descriptors[2]);
-    mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
+    mapping->their_bell = private_copy(grant.doorbell_value != 0 ? session : descriptors[2]);
+    mapping->joins_two_kernels =
+        grant.doorbell_value != 0 && mapping->device_bell.open(descriptors[2], grant.doorbell_value);
+    mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 &&
+                      (grant.doorbell_value == 0 || mapping->joins_two_kernels) &&
+                      map_shared(*mapping, descriptors[0]);
     if (mapping->in_use) {
+      ring_futex_flags = mapping->joins_two_kernels ? FUTEX_PRIVATE_FLAG : 0;
       live_mappings.add(index_of(*mapping));
     } else {
       clear(*mapping);
@@ -167,6 +193,16 @@ void map_ahead_of_growth() {
   });
 }
 
+bool map_whole_pool(Mapping& mapping) {
+  if (map_blocks(mapping, channel::kBlocks))
+    mapping.shared->header.mapped_blocks[mapping.side].store(channel::kBlocks);
+  return mapping.view.mapped_blocks.load() == channel::kBlocks;
+}
+
+bool set_inherited(Mapping& mapping, bool is_inherited) {
+  return sys(SYS_madvise, mapping.shared, sizeof(Channel), is_inherited ? MADV_DOFORK : MADV_DONTFORK) == 0;
+}
+
 void end_mapping(Mapping& mapping) {
   if (mapping.onlookers == 0) return clear(mapping);
   live_mappings.remove(index_of(mapping));
@@ -179,9 +215,7 @@ void forget_mappings() {
     set->for_each([](Mapping& mapping) {
       mapping.their_bell_lock.forget_holder();
       mapping.onlookers = 0;
-      for (Atomic<Socket*>& socket : mapping.sockets) {
-        if (socket.load() != nullptr) socket.store(nullptr);
-      }
+      mapping.sockets.forget();
       clear(mapping);
     });
   }

@@ -1,8 +1,10 @@
 // The channels that this process has mapped.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
+#include "guest/link/device_bell.hpp"
 #include "guest/sys/lock.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/channel/reader.hpp"
@@ -14,29 +16,68 @@ struct Socket;
 
 inline constexpr uint32_t kMaxMappings = wire::kMostChannels;
 
+// The sockets of one channel, by slot. Most channels have a few, and then touch no page of their own for
+// this. It changes under process_lock, and any thread may read it.
+class Tenants {
+ public:
+  // Before the first channel. False if there is no memory.
+  bool prepare();
+
+  [[nodiscard]] Socket* at(uint32_t slot) const { return const_cast<Tenants*>(this)->entry(slot).load(); }
+  void set(uint32_t slot, Socket* socket) {
+    reach_ = std::max(reach_, slot + 1);
+    entry(slot).store(socket);
+  }
+  // In the child of a fork.
+  void forget();
+
+  template <typename Visit>
+  void for_each(Visit&& visit) const {
+    for (uint32_t slot = 0; slot < reach_; ++slot) {
+      if (Socket* socket = at(slot)) visit(*socket);
+    }
+  }
+
+ private:
+  static constexpr uint32_t kEarly = 12;
+
+  Atomic<Socket*>& entry(uint32_t slot) { return (slot < kEarly ? early_ : later_)[slot]; }
+
+  Atomic<Socket*> early_[kEarly];
+  Atomic<Socket*>* later_ = nullptr;  // never unmapped
+  uint32_t reach_ = 0;                // no slot at or past this has had a socket
+};
+
 // This process's side of one channel. When the channel goes, private memory takes its place at the same
 // address, and the next channel reuses that. So a thread may look at a slot without a lock, even a stale one.
-struct Mapping {
+struct alignas(64) Mapping {
   channel::Channel* shared;
   channel::View view;
   channel::Doorbell* peers_doorbell;  // in `shared`. Every write needs it
   bool in_use;
+  bool was_shown;  // to a child, so it carries no other connection (socket/idle_child.hpp)
+  bool joins_two_kernels;
   uint32_t side;
-  uint64_t id;  // the agent's
-  int bell;     // the other side rings it
-  int their_bell;
+  uint64_t id;           // the agent's
+  int bell;              // the other side rings it
+  int their_bell;        // between two kernels, a copy of the session's socket instead (link/hang_up.hpp)
   Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
-  uint32_t naps;         // spent waiting for the agent to see to a linger, since `naps_since`
+  Tenants sockets;
+  uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
-  uint32_t onlookers;                  // the sockets that have a slot in it
-  std::span<Atomic<Socket*>> sockets;  // by slot. Mapped for its first channel, and never unmapped
+  uint32_t onlookers;  // the sockets that have a slot in it
+  uint32_t most_blocks;
+  DeviceBell device_bell;  // between two kernels, in place of `their_bell`
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return *peers_doorbell; }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
 };
 
-[[gnu::visibility("hidden")]] extern Mapping mappings[kMaxMappings];
+// Room for kMaxMappings, from the first channel on. It is never unmapped.
+[[gnu::visibility("hidden")]] extern Mapping* mappings;
+// None at or past this index has ever been used.
+[[gnu::visibility("hidden")]] extern Atomic<uint32_t> mappings_reach;
 
 inline uint32_t index_of(const Mapping& mapping) {
   return &mapping - mappings;
@@ -54,13 +95,13 @@ class MappingSet {
 
   [[nodiscard]] bool empty() const {
     uint64_t any = 0;
-    for (const auto& bits : words_) any |= bits.load();
+    for (uint32_t base = 0; base < mappings_reach.load(); base += 64) any |= words_[base / 64].load();
     return any == 0;
   }
 
   template <typename Visit>
   void for_each(Visit&& visit) const {
-    for (uint32_t base = 0; base < kMaxMappings; base += 64) {
+    for (uint32_t base = 0; base < mappings_reach.load(); base += 64) {
       for (uint64_t bits = words_[base / 64].load(); bits != 0; bits &= bits - 1) {
         visit(mappings[base + __builtin_ctzll(bits)]);
       }
@@ -77,6 +118,8 @@ class MappingSet {
 extern MappingSet live_mappings;
 // Those that have ended, and stay mapped for the sockets that still hold them.
 extern MappingSet ended_mappings;
+// Those that join two kernels, and on which a thread has slept for one ring. See RingSleep::relay.
+extern MappingSet relayed_mappings;
 
 // See protocol/wire/messages.hpp for what a bell is.
 inline void ring_bell(int bell) {
@@ -89,11 +132,14 @@ size_t address_space_limit();
 // The rest need process_lock.
 
 // Takes over the three descriptors of a Grant. Null if there is no room.
-Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
+Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int session);
 Mapping* find_mapping(uint64_t id, uint32_t side);
 // For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
 // have.
 void map_ahead_of_growth();
+// For a channel that the child of a fork is to inherit. Each is false if the kernel refuses.
+bool map_whole_pool(Mapping& mapping);
+bool set_inherited(Mapping& mapping, bool is_inherited);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
 // call this through `leave_channel`, once their sockets and sleepers are done with the bells.
 void end_mapping(Mapping& mapping);

@@ -40,19 +40,23 @@ void end_birth(Newborn& birth) {
   if (page->newborns[&birth - births].compare_exchange(number, 0)) end_unmarked();
 }
 
+bool is_counted(const Newborn& birth) {
+  return birth.number != 0 && page->newborns[&birth - births].load() == birth.number;
+}
+
 void forget_dead_newborns() {
   for (Newborn& birth : births) {
-    if (birth.number != 0 && page->newborns[&birth - births].load() == birth.number &&
-        !is_alive(birth.process))
-      end_birth(birth);
+    if (is_counted(birth) && !is_alive(birth.process)) end_birth(birth);
   }
 }
 
 }  // namespace
 
-// A page that is in good order serves as well as a new one.
+// A page that is in good order serves as well as a new one. So does one that counts only this process's own
+// newborns, since their deaths are noticed. A busy server nearly always has some.
 void found_family() {
-  if (static_cast<uint32_t>(shared_word()) == 0) return;
+  const auto own = page != nullptr ? std::ranges::count_if(births, is_counted) : 0;
+  if (static_cast<uint32_t>(shared_word()) <= own) return;
   std::ranges::fill(births, Newborn{});
   page = static_cast<SharedPage*>(map_memory(sizeof *page, MAP_SHARED | MAP_ANONYMOUS, -1, &family_page));
 }

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "guest/link/far_addresses.hpp"
+#include "guest/link/home.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
@@ -21,7 +23,7 @@ int stranger = -1;  // becomes `agent` once its other end has proved to be one
 int bell = -1;
 bool agent_is_gone;  // a message could not be sent, and what the agent had queued is still to be read
 Atomic<int64_t> retry_at;
-int64_t retry_delay = kFirstRetry;
+int64_t retry_delay;  // the last one, or 0
 wire::Reason barrier;
 
 bool send_mapped(uint64_t channel, uint32_t side, bool accepted) {
@@ -32,16 +34,18 @@ bool send_mapped(uint64_t channel, uint32_t side, bool accepted) {
   return false;
 }
 
+std::span<int> descriptors_in(const msghdr& header) {
+  cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_RIGHTS) return {};
+  return {reinterpret_cast<int*>(CMSG_DATA(control)), (control->cmsg_len - CMSG_LEN(0)) / sizeof(int)};
+}
+
 // False if the channel is not mapped after all. A successor of the agent may have looked for the process's
 // channels already, so one is kept only if the agent that made it has been told.
 bool accept_grant(const wire::Grant& grant, const msghdr& header) {
   int descriptors[3] = {-1, -1, -1};
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&header);
-      control != nullptr && control->cmsg_type == SCM_RIGHTS) {
-    __builtin_memcpy(descriptors, CMSG_DATA(control),
-                     std::min(control->cmsg_len - CMSG_LEN(0), sizeof descriptors));
-  }
-  Mapping* mapping = map_channel(grant.channel, grant.side % 2, descriptors);
+  for (int* next = descriptors; const int descriptor : descriptors_in(header)) *next++ = descriptor;
+  Mapping* mapping = map_channel(grant, descriptors, agent);
   const bool was_told = send_mapped(grant.channel, grant.side % 2, mapping != nullptr);
   if (mapping != nullptr && !was_told) end_mapping(*mapping);
   return mapping != nullptr && was_told;
@@ -49,23 +53,28 @@ bool accept_grant(const wire::Grant& grant, const msghdr& header) {
 
 long receive_with_descriptors(msghdr& header) {
   const GuestTakesNumbers taking;
-  const long size = sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  cmsghdr* control = size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
-  if (control == nullptr || control->cmsg_type != SCM_RIGHTS) return size;
-  const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
-  for (int& descriptor : std::span(reinterpret_cast<int*>(CMSG_DATA(control)), count))
-    descriptor = static_cast<int>(taking.move_aside(descriptor));
+  const size_t room = header.msg_controllen;
+  long size = 0;
+  // The kernel can report the end ahead of a message that came just before it.
+  for (int look = 0; size == 0 && look < 2; ++look) {
+    header.msg_controllen = room;
+    size = sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  }
+  if (size <= 0) return size;
+  for (int& descriptor : descriptors_in(header)) descriptor = static_cast<int>(taking.move_aside(descriptor));
   return size;
 }
 
 bool send_hello() {
   const int mailbox_file = make_process_bell() >= 0 ? share_mailbox() : -1;
   if (mailbox_file < 0) return false;
+  mailbox->is_tied.store(listen_for_rousing() ? 1 : 0);
   mailbox->bell_descriptor.store(bell);
   const wire::Hello hello{.wire_version = wire::kVersion,
                           .layout_version = channel::kLayoutVersion,
                           .keeps_channels = !live_mappings.empty()};
   if (!send_with_descriptors(agent, &hello, sizeof hello, mailbox_file, bell)) return false;
+  post_notice(Mailbox::kRecordsLost);  // their cookies, if the process has been restored
   return true;
 }
 
@@ -99,8 +108,9 @@ bool session_is_due() {
 
 bool begin_session() {
   if (!session_is_due()) return has_agent();
+  if (retry_delay == kLastRetry) leave_home_if_agent_is_silent();
+  retry_delay = std::clamp(retry_delay * 2, kFirstRetry, kLastRetry);
   retry_at.store(rough_now() + retry_delay);
-  retry_delay = std::min(retry_delay * 2, kLastRetry);
   if (stranger < 0) stranger = make_private(dial_agent(SOCK_NONBLOCK));
   if (stranger < 0) return false;
   const Identity identity = identify(stranger);
@@ -112,7 +122,7 @@ bool begin_session() {
 
 void expect_agent() {
   retry_at.store(0);
-  retry_delay = kFirstRetry;
+  retry_delay = 0;
 }
 
 bool send_to_agent(const void* message, size_t size) {
@@ -142,7 +152,11 @@ std::optional<AgentMessage> receive_from_agent() {
     if (size == -ECONNRESET) continue;
     if (size == 0) close_session();
     if (size <= 0) break;
-    if (message.type != wire::Type::kGrant || accept_grant(message.grant, header)) return message;
+    if (message.type != wire::Type::kGrant) {
+      for (const int descriptor : descriptors_in(header)) sys(SYS_close, descriptor);
+      return message;
+    }
+    if (accept_grant(message.grant, header)) return message;
   }
   return std::nullopt;
 }

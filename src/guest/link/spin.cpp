@@ -9,7 +9,6 @@ namespace nearwire::guest {
 namespace {
 
 constexpr uint8_t kMostYields = 2;
-constexpr int64_t kEmptyYield = 1500;  // one that finds nobody else to run is over sooner
 // A yield to a thread that never yields loses a whole time slice, where a sleeper would have preempted it.
 constexpr int64_t kLostSlice = 1500 * kMicrosecond;
 

@@ -1,4 +1,6 @@
 #include "guest/link/waking.hpp"
+#include "guest/link/hang_up.hpp"
+#include "guest/link/home.hpp"
 
 #include <algorithm>
 #include <span>
@@ -15,9 +17,16 @@ constexpr int64_t kOverrun = 5 * kUsualHold;
 // A writer holds nothing else that keeps the descriptor open. The child of a vfork has a table of its own,
 // and could be killed with the lock.
 [[gnu::hot]] void ring_their_bell(Mapping& mapping) {
+  if (mapping.joins_two_kernels) return mapping.device_bell.ring();
   if (in_vfork_child(front::this_thread())) return ring_bell(mapping.their_bell);
   const Locked locked(mapping.their_bell_lock);
   ring_bell(mapping.their_bell);
+}
+
+void ring_own_bell(const Mapping& mapping) {
+  constexpr uint64_t kOne = 1;
+  if (!mapping.joins_two_kernels) return ring_bell(mapping.bell);
+  sys(SYS_write, mapping.bell, &kOne, sizeof kOne);
 }
 
 bool hold_bell(Thread& thread, const Mapping& mapping) {
@@ -38,8 +47,12 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
 
 // What channel::wake does to one side of a channel.
 struct Waker {
-  static void wake_futex(channel::Ring& ring) { guest::wake_futex(ring); }
-  void ring_bell() const { is_for_peer ? ring_their_bell(mapping) : guest::ring_bell(mapping.bell); }
+  void wake_futex(channel::Ring& ring) const {
+    if (!is_for_peer || !mapping.joins_two_kernels) return guest::wake_futex(ring);
+    if (holder == nullptr || mapping.shared->is_relay_due[1 - mapping.side].exchange(1) == 0)
+      mapping.device_bell.ring();
+  }
+  void ring_bell() const { is_for_peer ? ring_their_bell(mapping) : ring_own_bell(mapping); }
   [[nodiscard]] bool hold_bell() const { return holder != nullptr && guest::hold_bell(*holder, mapping); }
 
   Mapping& mapping;
@@ -50,12 +63,13 @@ struct Waker {
 }  // namespace
 
 void wake_futex(channel::Ring& ring) {
-  sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+  sys(SYS_futex, &ring.sleeping, FUTEX_WAKE | ring_futex_flags, INT32_MAX);
 }
 
 [[gnu::hot]] void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
   Thread& thread = front::this_thread();
   thread.waits.has_woken_peer = true;
+  if (*channel::single_threaded == 0) note_waking(thread);
   channel::wake(mapping.their_doorbell(), outgoing, channel::Requests::kClaim, Waker{mapping, true, &thread});
 }
 

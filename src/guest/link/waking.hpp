@@ -11,6 +11,11 @@
 
 namespace nearwire::guest {
 
+// When the oldest of the ring's unread bytes were written, by this process's clock.
+inline uint64_t stamp_of(const channel::Ring& ring) {
+  return from_counter(ring.stamp.load());
+}
+
 using channel::Asker;
 using channel::fence;
 using channel::Want;

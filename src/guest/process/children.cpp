@@ -1,9 +1,9 @@
 // fork and vfork.
 //
-// No child maps a pool, in which it could read other connections' bytes. So a fork ends the rings of all
-// the process's connections, and parent and child each get a copy of the unread bytes
-// (socket/saved_bytes.hpp). A socket returns to rings once it has one holder again (socket/holders.hpp). A
-// vfork ends no rings by itself (vfork.hpp).
+// No child may find other connections' bytes in a pool. So a fork ends the rings of all the process's
+// connections, and parent and child each get a copy of the unread bytes (socket/saved_bytes.hpp). A socket
+// returns to rings once it has one holder again (socket/holders.hpp), or while the child is idle
+// (socket/idle_child.hpp). A vfork ends no rings by itself (vfork.hpp).
 #include "guest/guest.hpp"
 #include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
@@ -12,7 +12,9 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/showing.hpp"
 #include "guest/process/vfork.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -78,6 +80,7 @@ bool leave_channels() {
 }
 
 void prepare_fork() {
+  show_busy_channels();
   child_has_marks_to_set = false;
   bool has_family = false;
   for (Socket& socket : sockets) {
@@ -130,6 +133,7 @@ bool before_child(Child child) {
     if (child == Child::kFork && follows_descriptors()) before_fork_in_vfork_child();
     return true;
   }
+  end_idleness();
   make_room_for_one_descriptor();  // for CLONE_PIDFD
   before_mask_is_inherited();
   thread.starting_child = follows_descriptors();
@@ -156,6 +160,7 @@ void after_child_in_parent(Child child, long result) {
   if (child == Child::kFork) {
     sets_after_fork_in_parent();
     if (child_has_marks_to_set) note_newborn(result);
+    spell_after_fork_in_parent(result);
     for (Socket& socket : sockets) {
       if (socket.slot.load() != nullptr) close_proof_pipe(socket);
     }
@@ -185,7 +190,7 @@ void after_fork_in_child() {
     if (is_connection(socket)) socket.holders.after_birth(socket.descriptor);
   }
   sets_after_fork_in_child();
-  forget_session();
+  forget_session_after_fork();
   if (child_has_marks_to_set) newborn_is_marked();
 }
 

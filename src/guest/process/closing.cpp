@@ -14,6 +14,7 @@
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -159,8 +160,11 @@ long copy_descriptor(const Call& call) {
   const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
   // The kernel may take long to close another kind of file.
   if (file_at(from) == nullptr && (!replaces || is_programs_alone(onto))) {
-    const ProgramTakesNumber taking;
-    return make(call);
+    std::optional<ProgramTakesNumber> taking(std::in_place);
+    const long result = make(call);
+    taking.reset();
+    if (!replaces) note_new_number(result);
+    return result;
   }
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);

@@ -11,6 +11,7 @@
 #include "guest/process/notices.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/vfork.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -56,6 +57,7 @@ void keep_vfork_child_on_tcp() {
 // channels, and has its unread bytes handed back while that can be done. If no agent answers they stay saved,
 // since the guest still sees every call. Rings come back if a later session can begin.
 void before_losing_agent() {
+  end_idleness();
   HandBackPatience patience;
   bool has_agent = true;
   const auto leave_slot = [&](Socket& socket) {
@@ -119,6 +121,7 @@ void keep_on_tcp(int descriptor, Reason reason) {
 }
 
 void keep_process_on_tcp(Reason reason) {
+  end_idleness();
   if (process_barrier() == Reason::kSeccomp || process_barrier() == reason) return;
   if (in_vfork_child(front::this_thread())) return keep_vfork_child_on_tcp();
   {

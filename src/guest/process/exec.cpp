@@ -164,7 +164,8 @@ class Departure {
       return;
     }
     const bool has_guest = next_program_seems_to_have_guest();
-    needs_wrappers_ |= !hand_over_.make_whole(*socket, has_guest);
+    using Heir = HandOver::Heir;
+    needs_wrappers_ |= !hand_over_.make_whole(*socket, has_guest ? Heir::kSeemsGuest : Heir::kOutsider);
     // A program with no guest would wait for this mark if it locked the socket.
     has_guest ? static_cast<void>(set_lasting_mark(descriptor, wire::kInheritedMark))
               : remove_lasting_marks(descriptor, wire::kInheritedMark);
@@ -184,37 +185,23 @@ bool is_socket(int descriptor) {
   return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
 }
 
-// A program of release 0.3.0 leaves a parcel open, and a kBequestMark whose number has the heir's process id
-// and twice the parcel's descriptor. A process that was killed as it executed leaves its mark to the next
-// that has its id.
-void open_bequest(Socket* socket, int descriptor) {
-  constexpr int64_t kPart = 1 << 17;
-  const wire::MarkField own_part{wire::kBequestMark.start + sys(SYS_getpid) * kPart, kPart};
-  const auto mark = find_mark(descriptor, own_part);
-  if (!mark || mark->length != 1) return;
-  remove_lasting_marks(descriptor, own_part);
-  const auto parcel = static_cast<int>(mark->number / 2);
-  if (!is_parcel_of(descriptor, parcel)) return;
-  if (socket == nullptr || !open_parcel(*socket, parcel)) fail_visibly(descriptor);
-  sys(SYS_close, parcel);
-}
-
 // False if no guest has left the socket to this one.
 bool adopt_inherited(int descriptor) {
   if (!find_mark(descriptor, wire::mark_fields(wire::kInheritedMark, wire::kWrapperMark))) return false;
   const bool sees_all_calls = front::catch_all_calls();
   if (is_wrapper(descriptor)) unwrap(descriptor, false);
   Socket* socket = adopt_socket(descriptor);
-  open_bequest(socket, descriptor);
+  if (find_mark(descriptor, wire::kRetiredMark)) fail_visibly(descriptor);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
   return true;
 }
 
 // poll refuses more entries than the descriptor limit, so this may have to take fewer at a time.
 template <typename Visit>
-void for_each_open_in_block(int first, Visit visit) {
+void for_each_open(int first, int end, Visit visit) {
   pollfd entries[256];
-  for (int count = std::size(entries), next = first; count > 0 && next < first + kBlock;) {
+  for (int count = std::size(entries), next = first; count > 0 && next < end;) {
+    count = std::min(count, end - next);
     for (int index = 0; index < count; ++index) entries[index] = {next + index, 0, 0};
     if (const long result = sys(SYS_poll, entries, count, 0); result < 0) {
       count /= result == -EINTR ? 1 : 2;
@@ -259,10 +246,12 @@ void hand_back_survivors() {
 
 void adopt_inherited_sockets() {
   int end = 0;
+  int highest = -1;
   bool has_any = false;
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
-    for_each_open_in_block(end, [&](int descriptor) {
+    for_each_open(end, end + kBlock, [&](int descriptor) {
+      highest = descriptor;
       if (!is_socket(descriptor)) return;
       has_any |= adopt_inherited(descriptor);
       has_found = has_any;
@@ -270,11 +259,9 @@ void adopt_inherited_sockets() {
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.
-  for (int first = 0; first < end; first += kBlock) {
-    for_each_open_in_block(first, [](int descriptor) {
-      if (file_at(descriptor) == nullptr && !adopt_duplicate(descriptor)) examine_foreign_file(descriptor);
-    });
-  }
+  for_each_open(0, highest + 1, [](int descriptor) {
+    if (file_at(descriptor) == nullptr && !adopt_duplicate(descriptor)) examine_foreign_file(descriptor);
+  });
 }
 
 }  // namespace nearwire::guest

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
-#include "guest/process/cookie_index.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/identity.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
@@ -21,7 +21,8 @@ File parked_file{0, Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
 
 template <typename Close>
 void unpark(Socket& socket, Close close) {
-  const uint64_t cookie = std::exchange(socket.parked_cookie, 0);
+  uint64_t cookie = std::exchange(socket.parked_cookie, 0);
+  if (cookie != 0 && socket.descriptor >= 0) cookie = cookie_of(socket.descriptor);  // it may be restored
   for (int descriptor = 0; cookie != 0 && descriptor < descriptor_limit(); ++descriptor) {
     if (!is_parked(descriptor) || cookie_of(descriptor) != cookie) continue;
     set_file_at(descriptor, nullptr);
@@ -48,7 +49,10 @@ bool close_if_free(Socket& remaining, Close close) {
 }
 
 void set_descriptor(File& file, int descriptor) {
-  if (file.kind == Kind::kSocket) return change_descriptor(static_cast<Socket&>(file), descriptor);
+  if (file.kind == Kind::kSocket) {
+    note_new_descriptor(static_cast<Socket&>(file));
+    return change_descriptor(static_cast<Socket&>(file), descriptor);
+  }
   change_descriptor(as_set(file), descriptor);
   set_path(file, file.path);
 }
@@ -81,9 +85,9 @@ Holders* holders_with_relatives(File& file) {
 }
 
 // A socket that the program closed during a call may have been passed back since, and have a new record.
-Socket* passed_back(File& file) {
+Socket* passed_back(File& file, int kept) {
   const Holders* holders = file.kind == Kind::kSocket ? &static_cast<Socket&>(file).holders : nullptr;
-  return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(holders->cookie()) : nullptr;
+  return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(cookie_of(kept)) : nullptr;
 }
 
 // With process_lock, which the last user needs. Returns a descriptor that the caller must close, since that
@@ -93,7 +97,7 @@ int free_file(File& file) {
   if (const int kept = file.descriptor; kept >= 0) {
     finish(file);
     set_file_at(kept, nullptr);
-    Socket* const remaining = passed_back(file);
+    Socket* const remaining = passed_back(file, kept);
     if (remaining == nullptr && may_linger(kept)) lingering = kept;
     if (lingering < 0) close_beside(remaining, call_of(SYS_close, kept));
   }
@@ -145,7 +149,7 @@ void unfollow(int descriptor, bool is_open) {
     while (file_at(other) != file) ++other;
     return set_descriptor(*file, other);
   }
-  if (file->kind == Kind::kSocket) remove_from_cookie_index(static_cast<Socket&>(*file));
+  if (file->kind == Kind::kSocket) end_identity(static_cast<Socket&>(*file), is_open ? descriptor : -1);
   count_short_call(*file);
   // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
   // descriptor.
@@ -176,6 +180,7 @@ void follow_duplicate(File& file, int descriptor) {
     bar_from_rings(*socket, Reason::kDescriptors);
     return owe_hand_back(file);
   }
+  if (socket != nullptr) socket->holders.forget_claim();
   ++file.descriptor_count;
   raise_descriptor_limit(descriptor);
   set_file_at(descriptor, &file);
@@ -229,7 +234,7 @@ Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start) {
       may_follow_descriptors() && make_room_in_table(descriptor) ? new_socket(cookie, start) : nullptr;
   if (socket == nullptr) return nullptr;
   follow(*socket, Kind::kSocket, descriptor);
-  add_to_cookie_index(*socket);
+  begin_identity(*socket);
   advance(*socket, Event::kOpen);
   return socket;
 }

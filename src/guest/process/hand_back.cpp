@@ -184,7 +184,7 @@ bool leave_to_other_holders(Socket& socket) {
   if (is_own_table && (socket.holders.census(socket.descriptor) == Census::kAlone ||
                        held_error(socket) != 0 || socket.watches != nullptr))
     return false;
-  const uint64_t cookie = socket.holders.cookie();
+  const uint64_t cookie = socket.identity.cookie;
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     if (is_own_table ? file_at(descriptor) != &socket : cookie_of(descriptor) != cookie) continue;
     if (is_own_table) unfollow(descriptor, true);
@@ -217,8 +217,8 @@ bool await_proof(Socket& socket, IsOver is_over, bool has_patience, Nap nap_on) 
 void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   if (socket.doubt.load() != 0) return lock_and_settle(socket);
   const auto is_safe = [&] { return fate_of_sent(socket, socket.descriptor) == Fate::kSafe; };
-  const bool is_settled =
-      await_proof(socket, is_safe, patience.has_brief_naps(), [&] { return patience.nap_briefly(); });
+  const auto nap_on = [&] { return nap_before_resend(socket, patience); };
+  const bool is_settled = await_proof(socket, is_safe, patience.has_brief_naps(), nap_on);
   const Locked locked(process_lock);
   if (!socket.is(State::kDraining)) return;
   if (is_settled) {
@@ -230,7 +230,7 @@ void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   settle(socket);
 }
 
-Outcome rebuild(Socket& socket, HandBackPatience& patience) {
+Outcome rebuild(Socket& socket, HandBackPatience& patience, Need need) {
   const EveryTurn turn(socket);
   SavedBytes* saved = socket.saved.load();
   const Request request{saved != nullptr ? saved->front() : nullptr, saved != nullptr ? saved->unread() : 0,
@@ -239,8 +239,10 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   // With no marks, nothing would keep the relatives' calls out of it.
   if (request.count > 0 && saved->is_shared_by_memory()) return Rebuilding::kUntouched;
   remove_process_marks(socket.descriptor, wire::kIntactMark);  // see `cover_write_under_way`
+  if (need == Need::kLastResort) set_process_mark(socket.descriptor, wire::kLastResortMark);
   const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
                                                      : submit_in_child(socket.descriptor, request, patience);
+  if (need == Need::kLastResort) remove_process_marks(socket.descriptor, wire::kLastResortMark);
   if (outcome == Rebuilding::kUntouched) return outcome;
   count_move();
   forget_what_kernel_lacked(socket);
@@ -248,13 +250,13 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   return outcome;
 }
 
-bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
+bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience, Need need) {
   if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
   {
     const Locked locked(process_lock);
     begin_handing_back(socket);
   }
-  const Outcome outcome = rebuild(socket, patience);
+  const Outcome outcome = rebuild(socket, patience, need);
   const Locked locked(process_lock);
   if (outcome == Rebuilding::kFailed) socket.barrier = wire::Reason::kClosing;
   // The kernel's byte counts have begun anew, so no agent could prove that it and its peer are one
@@ -317,19 +319,21 @@ bool is_agent_there() {
   return agent >= 0 || agent == -EAGAIN || agent == -EMFILE;
 }
 
-bool try_hand_back(Socket& socket, HandBackPatience& patience) {
+bool try_hand_back(Socket& socket, HandBackPatience& patience, Need need) {
   do_without_slot(socket, patience);
-  if (!await_end_of_doubt(socket, patience) || !give_kernel_what_it_lacks(socket, patience)) return false;
+  if (!await_end_of_doubt(socket, patience) || !give_kernel_what_it_lacks(socket, patience, need))
+    return false;
   attach_tls(socket.descriptor);
   return true;
 }
 
 void hand_back(Socket& socket, HandBackPatience& patience) {
-  if (!try_hand_back(socket, patience) && !leave_to_other_holders(socket)) drop_connection(socket);
+  if (!try_hand_back(socket, patience, Need::kLastResort) && !leave_to_other_holders(socket))
+    drop_connection(socket);
 }
 
 void hand_back_or_reset(Socket& socket, HandBackPatience& patience) {
-  if (!try_hand_back(socket, patience)) drop_connection(socket);
+  if (!try_hand_back(socket, patience, Need::kLastResort)) drop_connection(socket);
 }
 
 void hand_back_for_set(Socket& socket, HandBackPatience& patience) {
@@ -344,7 +348,7 @@ bool try_to_pin_for_call(Socket& socket) {
     bar_from_rings(socket, wire::Reason::kSocketOption);
   }
   HandBackPatience patience;
-  if (try_to_end_rings_and_save(socket) && try_hand_back(socket, patience)) return true;
+  if (try_to_end_rings_and_save(socket) && try_hand_back(socket, patience, Need::kLastResort)) return true;
   const Locked locked(process_lock);
   set_option(socket.descriptor, SOL_SOCKET, SO_PEEK_OFF, -1);
   return false;

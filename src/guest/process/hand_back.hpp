@@ -27,8 +27,10 @@ bool await_end_of_doubt(Socket& socket, HandBackPatience& patience);
 
 // Whether an agent listens, though it may be stopped.
 bool is_agent_there();
+// Where the agent cannot rule out that a hand-back ends in a reset, it makes only a last resort.
+enum class Need { kCanDoWithout, kLastResort };
 // False if the agent would not do it in time. The socket is then as it was, with its saved bytes.
-bool try_hand_back(Socket& socket, HandBackPatience& patience);
+bool try_hand_back(Socket& socket, HandBackPatience& patience, Need need = Need::kCanDoWithout);
 // The same, but then the socket fails visibly: in this process alone, if others hold it and can go on.
 void hand_back(Socket& socket, HandBackPatience& patience);
 // For a socket that an epoll set would go on waiting for: a failure resets the connection.

@@ -24,26 +24,28 @@ namespace {
 bool expect_driver(Socket& socket) {
   const Locked locked(process_lock);
   if (socket.is(State::kListening)) return false;
+  if (socket.holders.may_be_shared()) bar_every_holder(socket.descriptor);
   socket.holders.disown(socket.descriptor);
-  bar_from_rings(socket, wire::Reason::kRawSystemCalls);
+  bar_from_rings(socket, wire::Reason::kDriver);
   return true;
 }
 
 void pin(int descriptor) {
   const SocketInUse used(descriptor);
   if (used.get() == nullptr || !expect_driver(*used.get())) return;
-  pin_to_kernel(*used.get(), wire::Reason::kRawSystemCalls);
+  pin_to_kernel(*used.get(), wire::Reason::kDriver);
 }
 
 bool pin_all() {
   {
     const Locked locked(process_lock);
-    if (process_barrier() == wire::Reason::kNone) set_process_barrier(wire::Reason::kRawSystemCalls);
+    if (process_barrier() == wire::Reason::kNone) set_process_barrier(wire::Reason::kDriver);
   }
   HandBackPatience patience;
   bool has_pinned_all = true;
   for_each_open_socket([&](Socket& socket) {
-    if (expect_driver(socket)) has_pinned_all = has_pinned_all && try_hand_back(socket, patience);
+    if (expect_driver(socket))
+      has_pinned_all = has_pinned_all && try_hand_back(socket, patience, Need::kLastResort);
   });
   return has_pinned_all;
 }

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "guest/link/abandonment.hpp"
 #include "guest/link/bell_set.hpp"
 #include "guest/link/far_addresses.hpp"
+#include "guest/link/home.hpp"
 #include "guest/link/session.hpp"
+#include "guest/process/detaching.hpp"
 #include "guest/process/following.hpp"
+#include "guest/process/identity.hpp"
+#include "guest/socket/guard.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
@@ -77,6 +84,7 @@ void act_on(uint32_t notices) {
   const auto has = [notices](uint32_t some) { return (notices & some) != 0; };
   if (has(Mailbox::kOffersLost)) void_offers();
   if (has(Mailbox::kRecordsLost)) {
+    renew_offered_cookies();
     for (const Socket& socket : sockets) fill_record(socket);
   }
   if (has(Mailbox::kSessionStuck)) end_session();
@@ -93,8 +101,10 @@ void act_on(uint32_t notices) {
   // The agent's successor gives out no slots in the process's channels until it has called. And it counts the
   // process's bytes only in a session, which a write on the direct path would never begin.
   if (has(Mailbox::kHungUp) && begin_session()) {
-    for (const Socket& socket : sockets) ask_to_widen(socket);
+    for (Socket& socket : sockets) ask_to_widen(socket), ask_again_for_guard(socket);
   }
+  if (has(Mailbox::kStalls)) resend_to_silent_peers();
+  review_spell();
   deliver_news();
 }
 
@@ -107,19 +117,24 @@ void deliver_news() {
 
 void act_on_notices() {
   if (in_vfork_child(front::this_thread())) return;  // it would open and close descriptors in the wrong table
+  end_idleness();
+  leave_if_abandoned();
   const Locked locked(process_lock);
   act_on(mailbox->notices.exchange(0));
   // The first round may have posted some of the guest's own.
   if (mailbox->notices.load() != 0) act_on(mailbox->notices.exchange(0));
+  detach_if_alone();
 }
 
 void end_session() {
   live_mappings.for_each(leave_channel);
   close_session();
+  leave_home();  // there may be no agent to end it
 }
 
 void give_up_descriptors(int needed) {
   end_session();
+  detach_if_alone();
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);

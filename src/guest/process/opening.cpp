@@ -1,15 +1,18 @@
 #include "guest/process/opening.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <netinet/in.h>
+#include <sys/statfs.h>
 
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
-#include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
+#include "guest/process/identity.hpp"
 #include "guest/process/kernel_users.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/redial.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -49,14 +52,6 @@ void follow_new_socket(long descriptor, Holders::Start start, const Socket* list
   if (socket == nullptr || listener == nullptr) return;
   if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
   note_listener(*socket, *listener);
-}
-
-// The number may have been closed where the guest could not see.
-long not_followed(long descriptor) {
-  if (descriptor < 0 || file_at(descriptor) == nullptr) return descriptor;
-  const Locked locked(process_lock);
-  unfollow(static_cast<int>(descriptor), false);
-  return descriptor;
 }
 
 void offer_if_eager(long descriptor) {
@@ -99,9 +94,33 @@ long in_programs_turn(const Call& call) {
   return attempt(call);
 }
 
+// dup and its like bring the table up to date themselves.
+void note_result(const Call& call, long result) {
+  switch (call.number) {
+    case SYS_dup:
+    case SYS_dup2:
+    case SYS_dup3:
+    case SYS_fcntl:
+      return;
+    case SYS_pipe:
+    case SYS_pipe2:
+    case SYS_socketpair:
+      // The kernel has just written them, so their memory is good.
+      for (const int end : *pointer<int[2]>(call.arg[call.number == SYS_socketpair ? 3 : 0]))
+        note_new_number(end);
+      return;
+    case SYS_bpf:
+    case SYS_ioctl:
+    case SYS_landlock_create_ruleset:
+      return forget_if_closed(result);
+    default:
+      return note_new_number(result);
+  }
+}
+
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
-  return call.number != SYS_bpf;
+  return call.number != SYS_bpf && call.number != SYS_ioctl;
 }
 
 // Programs size their tables by the numbers that they expect. The guest's next descriptors lie higher, if the
@@ -129,6 +148,7 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
       continue;
     }
     if (result != -EMFILE) {
+      if (result >= 0) note_result(call, result);
       if (result < 0 || !returns_descriptor(call)) return result;
       note_programs_descriptor(result);
       if (call.number != SYS_dup2 && call.number != SYS_dup3 && call.number != SYS_fcntl)
@@ -154,7 +174,8 @@ void make_room_for_descriptors(size_t count) {
 }
 
 void make_room_for_one_descriptor() {
-  if (may_be_at_limit()) make_descriptors({}, [](const Call&) { return has_free_number() ? 0L : -EMFILE; });
+  if (may_be_at_limit())
+    make_descriptors({}, [](const Call&) { return has_free_number() ? kPass : -EMFILE; });
 }
 
 long open_socket(const Call& call) {
@@ -164,7 +185,7 @@ long open_socket(const Call& call) {
   const long descriptor = make_descriptors(call, in_programs_turn<make>);
   const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
                    (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
-  if (descriptor < 0 || !tcp) return not_followed(descriptor);
+  if (descriptor < 0 || !tcp) return descriptor;
   follow_new_socket(descriptor, Holders::Start::kMadeToDial);
   return descriptor;
 }
@@ -176,19 +197,20 @@ long accept_socket(const Call& call) {
 
 long follow_accepted(long descriptor, int listening) {
   if (descriptor < 0) return descriptor;
+  note_new_number(descriptor);
   note_programs_descriptor(descriptor);
   keep_clear_of(descriptor);
   if (file_at(listening) == nullptr) adopt_socket(listening);
   const Socket* listener = socket_at(listening);
   // Another thread may have closed the listener meanwhile.
-  if (listener == nullptr && state_if_tcp(static_cast<int>(descriptor)) == 0) return not_followed(descriptor);
+  if (listener == nullptr && state_if_tcp(static_cast<int>(descriptor)) == 0) return descriptor;
   follow_new_socket(descriptor, Holders::Start::kMadeHere, listener);
   offer_if_eager(descriptor);
   return descriptor;
 }
 
 long open_epoll_set(const Call& call) {
-  const long descriptor = not_followed(make_descriptors(call, make));
+  const long descriptor = make_descriptors(call, make);
   if (descriptor < 0) return descriptor;
   const Locked locked(process_lock);
   const bool wanted = process_barrier() == Reason::kNone && make_room_in_table(static_cast<int>(descriptor));
@@ -220,17 +242,13 @@ long connect_socket(const Call& call) {
 Socket* adopt_socket(int descriptor) {
   constexpr uint8_t kListening = 10;
   const uint8_t state = state_if_tcp(descriptor);
-  if (state == 0) {
-    not_followed(descriptor);
-    return nullptr;
-  }
+  if (state == 0) return nullptr;
   front::catch_all_calls();
   const uint64_t cookie = cookie_of(descriptor);
   const Locked locked(process_lock);
   if (Socket* known = follow_if_known(descriptor, cookie)) return known;
   Socket* socket = follow_socket(descriptor, cookie, Holders::Start::kFromOutside);
   if (socket == nullptr) return nullptr;
-  expect_new_holder(*socket);
   if (state == static_cast<uint8_t>(TcpState::kClosed)) learn_own_name(*socket, descriptor);
   if (state != kListening) return socket;
   load_read_options(*socket);
@@ -240,13 +258,16 @@ Socket* adopt_socket(int descriptor) {
 }
 
 bool adopt_duplicate(int descriptor) {
-  const uint64_t cookie = cookie_of(descriptor);
-  const Locked locked(process_lock);
-  return follow_if_known(descriptor, cookie) != nullptr;
+  const Locked locked(process_lock);  // or another thread could give the number to another file
+  return !is_a(File::Kind::kPrivate, descriptor) &&
+         follow_if_known(descriptor, cookie_of(descriptor)) != nullptr;
 }
 
 void examine_foreign_file(int descriptor) {
-  pin_all_for_file(descriptor);
+  // Finding a file's name takes far longer than this.
+  if (struct statfs system{}; sys(SYS_fstatfs, descriptor, &system) != 0 || system.f_type == SOCKFS_MAGIC ||
+                              system.f_type == SYSFS_MAGIC)
+    pin_all_for_file(descriptor);
   if (!is_anonymous(descriptor)) return;
   // With nowhere to put an event, this takes none.
   if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();

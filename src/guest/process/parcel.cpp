@@ -29,15 +29,6 @@ size_t size_of(int file) {
   return inode.st_size;
 }
 
-// An earlier release's is shorter.
-std::optional<ParcelHeader> header_of(int file) {
-  ParcelHeader header;
-  if (sys(SYS_pread64, file, &header, sizeof header, 0) < word(offsetof(ParcelHeader, doubt)))
-    return std::nullopt;
-  if (header.size < sizeof header) header.doubt = header.answer_at = 0;
-  return header;
-}
-
 bool write_parcel(int file, const ParcelHeader& header, const unsigned char* bytes, size_t count) {
   return file_may_hold(sizeof header + count) &&
          sys(SYS_write, file, &header, sizeof header) == sizeof header &&
@@ -61,11 +52,6 @@ bool load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions
 }
 
 }  // namespace
-
-bool is_parcel_of(int socket, int file) {
-  const auto header = header_of(file);
-  return header && header->cookie == cookie_of(socket);
-}
 
 int make_parcel(Socket& socket) {
   if (!can_be_shared(socket)) return -1;
@@ -91,9 +77,9 @@ int make_parcel(Socket& socket) {
 }
 
 bool open_parcel(Socket& socket, int parcel) {
-  const auto found = header_of(parcel);
-  if (!found) return false;
-  const ParcelHeader& header = *found;
+  ParcelHeader header;
+  if (sys(SYS_pread64, parcel, &header, sizeof header, 0) != sizeof header || header.size < sizeof header)
+    return false;
   socket.answer_at = header.answer_at;
   socket.doubt.store(header.doubt);
   socket.own_name = header.own_name;

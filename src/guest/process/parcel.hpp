@@ -12,7 +12,6 @@ namespace nearwire::guest {
 // With no lock held.
 
 // Both are descriptors. The second may be of any file, or closed.
-bool is_parcel_of(int socket, int file);
 // Returns a new descriptor that closes on exec, or -1. The socket stays as it is.
 int make_parcel(Socket& socket);
 // For a socket that the guest has just begun to follow. False if there is no memory, and the caller must

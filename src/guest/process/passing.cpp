@@ -9,6 +9,7 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/process/wrapper.hpp"
 #include "guest/socket/leaving.hpp"
@@ -91,7 +92,7 @@ class Passing {
       return socket->holders.disown(socket->descriptor);
     }
     const bool is_saved = try_to_end_rings_and_save(*socket);
-    if (is_saved && hand_over_.make_whole(*socket, false)) return;
+    if (is_saved && hand_over_.make_whole(*socket, HandOver::Heir::kUnknown)) return;
     const int wrapper = is_saved && call_.number == SYS_sendmsg && copy_message() ? wrap(*socket) : -1;
     if (wrapper >= 0) __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
     if (wrapper < 0) error_ = is_saved ? -ENOBUFS : -ENOMEM;
@@ -139,9 +140,13 @@ long receive_rights(const Call& call) {
   }
   const long result = front::block(call);
   const bool closes_on_exec = (call.arg[call.number == SYS_recvmsg ? 2 : 3] & MSG_CMSG_CLOEXEC) != 0;
-  for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index)
-    for_each_passed(message_of(call, index),
-                    [&](int descriptor, size_t /*offset*/) { adopt(descriptor, closes_on_exec); });
+  const auto for_each_received = [&](auto visit) {
+    for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index)
+      for_each_passed(message_of(call, index), [&](int descriptor, size_t /*offset*/) { visit(descriptor); });
+  };
+  // All first, since an adoption may read every socket's cookie.
+  for_each_received(note_new_number);
+  for_each_received([&](int descriptor) { adopt(descriptor, closes_on_exec); });
   pay_hand_backs();
   return result;
 }

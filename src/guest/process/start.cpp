@@ -2,11 +2,15 @@
 #include "guest/guest.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
+#include "guest/process/detaching.hpp"
 #include "guest/process/exec.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/identity.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/taking.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
@@ -23,9 +27,13 @@ bool equal(const char* left, const char* right) {
 
 void start(char** environment) {
   notice_handler = act_on_notices;
+  rousing_handler = be_roused;
+  unseen_change_handler = follow_unseen_changes;
+  look_for_restore = notice_restore;
   for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
     if (equal(*entry, "NEARWIRE_EAGER=wait")) eager = every_call_waits = true;
+    if (equal(*entry, "NEARWIRE_EAGER=patient")) eager = every_call_waits = waits_are_patient = true;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
   set_help = {hand_back_or_reset, hand_back_for_set, end_holders_rings_in_set};

@@ -45,8 +45,12 @@ Answer ask_agent_once(int descriptor, long holder, long holders_descriptor, Hand
   return {file, reply.error == wire::HandedBack::kSentAreInDoubt, reply.error == ESRCH};
 }
 
-bool are_held(const HeldOptions& options) {
-  return options.on_close.l_onoff != 0 && options.on_close.l_linger == 0 && options.urgent_in_line != 0;
+// A holder that has detached (detaching.hpp) sets the options and then removes the mark.
+bool may_have_ring(int descriptor) {
+  if (find_mark(descriptor, wire::kRingsMark)) return true;
+  HeldOptions now{};
+  now.load(descriptor);
+  return now.are_held() && !SavedBytes::published_unread(descriptor);
 }
 
 // A socket whose rings have ended has the options kWhileUnread already. The program's own are then known only
@@ -54,7 +58,7 @@ bool are_held(const HeldOptions& options) {
 HeldOptions programs_options_of(int descriptor) {
   HeldOptions now{};
   now.load(descriptor);
-  return HeldOptions::published(descriptor).value_or(are_held(now) ? HeldOptions{} : now);
+  return HeldOptions::published(descriptor).value_or(now.are_held() ? HeldOptions{} : now);
 }
 
 enum class Copy { kMade, kNoAnswer, kNoMemory };
@@ -93,7 +97,7 @@ bool has_nothing_unread(Socket& socket, const Call& call) {
   if (copy_ring(socket, call, HandBackPatience()) != Copy::kMade) return false;
   HeldOptions now{};
   now.load(socket.descriptor);
-  return socket.saved.load() == nullptr && !are_held(now) &&
+  return socket.saved.load() == nullptr && !now.are_held() &&
          surely_has_lasting_mark(socket.descriptor, wire::kOutsideMark);
 }
 
@@ -102,7 +106,7 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
   const int descriptor = socket.descriptor;
   // A holder marks the socket before it looks for other holders, and this does the two the other way round.
   if (!set_lasting_mark(descriptor, wire::kOutsideMark)) return has_nothing_unread(socket, call);
-  if (find_mark(descriptor, wire::kRingsMark)) {
+  if (may_have_ring(descriptor)) {
     if (copy_ring(socket, call, HandBackPatience()) != Copy::kMade) return false;
   } else if (is_agent_there()) {
     // The holder's marks may have been refused.

@@ -7,10 +7,11 @@
 #include <bitset>
 
 #include "guest/process/closing.hpp"
-#include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/identity.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/unseen_close.hpp"
 #include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -117,7 +118,7 @@ void for_each_used(const Call& call, Visit visit) {
 // it could watch. False if the kernel still lacks something.
 bool before_use(long descriptor, HandBackPatience& patience) {
   if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
-    return try_hand_back(*used.get(), patience);
+    return try_hand_back(*used.get(), patience, Need::kLastResort);
   if (!lend_if_set(static_cast<int>(descriptor))) return true;
   bool is_served = true;
   for_each_connection_of_child([&](Socket& socket) {
@@ -155,9 +156,12 @@ RaisedLimit::~RaisedLimit() {
 SocketInUse::SocketInUse(int descriptor) {
   Thread& thread = front::this_thread();
   if (!in_vfork_child(thread)) {
+    if (const Socket* known = socket_at(descriptor); known != nullptr && !is_kernels_alone(*known))
+      forget_if_closed(descriptor);
     socket_ = static_cast<Socket*>(acquire(File::Kind::kSocket, descriptor));
     return;
   }
+  check_identities_in_vfork_child();
   const uint64_t cookie = cookie_of(descriptor);
   if (cookie == 0) return;
   {
@@ -208,6 +212,7 @@ bool lend_if_set(int descriptor) {
 }
 
 long dispatch_in_vfork_child(const Call& call) {
+  check_identities_in_vfork_child();
   const auto first = static_cast<int>(call.arg[0]);
   if (call.number == SYS_close) return is_a(File::Kind::kPrivate, first) ? -EBADF : kPass;
   if (call.number == SYS_close_range) return close_descriptors(call);
@@ -238,6 +243,7 @@ void await_end_of_loans(int descriptor) {
 }
 
 void begin_vfork_loan(Thread& thread) {
+  check_identities_before_vfork(thread);
   std::bitset<UINT8_MAX + 1> in_use;
   for (const Thread* other = newest_thread(); other != nullptr; other = other->older) {
     if (other->is_taken) in_use[other->vfork_loan.tag] = true;

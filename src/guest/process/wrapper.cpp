@@ -8,6 +8,8 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/parcel.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
@@ -44,26 +46,31 @@ bool make_pair(int (&ends)[2]) {
   return true;
 }
 
-// The next program may then get an earlier release's guest, which cannot open the wrapper.
-bool has_installation_changed() {
-  return file_has_word("/proc/self/maps", "/libnearwire.so (deleted)") == true ||
-         file_has_word("/proc/self/maps", "/nearwire-loader (deleted)") == true;
+// No slot is taken during an exec, so this process may come back to rings once it is alone again. But the
+// program's sendmsg is made after the guest has returned, and until then the kernel's count would be too low.
+void give_up_ownership(Socket& socket, HandOver::Heir heir) {
+  const Locked locked(process_lock);
+  if (socket.barrier == wire::Reason::kSocketOption || socket.barrier == wire::Reason::kDriver ||
+      socket.barrier == wire::Reason::kUnknownCall ||
+      (socket.barrier == wire::Reason::kClosing && tcp_state(socket.descriptor) == TcpState::kEstablished))
+    bar_every_holder(socket.descriptor);
+  if (heir == HandOver::Heir::kUnknown) return expect_new_holder(socket);
+  socket.holders.disown(socket.descriptor);
+  end_rings(socket);
 }
 
 }  // namespace
 
 // The next holder will have no view of the ring, so a doubt gets the whole patience.
-bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
-  {
-    const Locked locked(process_lock);
-    expect_new_holder(socket);
-  }
+bool HandOver::make_whole(Socket& socket, Heir heir) {
+  give_up_ownership(socket, heir);
   learn_of_relatives_error(socket);
   do_without_slot(socket, patience_);
   await_end_of_doubt(socket, patience_);
-  const bool is_brief = seems_to_reach_guest && knows_more_than_kernel(socket);
-  if (is_brief && is_agent_there() && try_hand_back(socket, brief_patience_)) return true;
-  return (!is_brief || has_installation_changed()) && try_hand_back(socket, patience_);
+  const bool is_brief = heir == Heir::kSeemsGuest && knows_more_than_kernel(socket);
+  const Need need = heir == Heir::kOutsider ? Need::kLastResort : Need::kCanDoWithout;
+  return is_brief ? is_agent_there() && try_hand_back(socket, brief_patience_)
+                  : try_hand_back(socket, patience_, need);
 }
 
 // A Unix socket that is closed on unread data resets its other end.

@@ -12,9 +12,10 @@ namespace nearwire::guest {
 // One call by which sockets change hands.
 class HandOver {
  public:
-  // True if the kernel's socket then has all that the guest knows. `seems_to_reach_guest` only shortens the
-  // wait for the agent.
-  bool make_whole(Socket& socket, bool seems_to_reach_guest);
+  enum class Heir { kSeemsGuest, kUnknown, kOutsider };
+
+  // True if the kernel's socket then has all that the guest knows. `heir` only decides how hard it tries.
+  bool make_whole(Socket& socket, Heir heir);
   // For one that is not whole, and can have no wrapper. It does as `hand_back`.
   void insist(Socket& socket);
 

@@ -1,4 +1,4 @@
-// What a socket remembers of the amounts that it moves. See room.hpp and upkeep.hpp.
+// What a socket remembers of the amounts that it moves. See room.hpp, progress.hpp and upkeep.hpp.
 #pragma once
 
 #include <cstdint>
@@ -17,21 +17,39 @@ struct Peak {
   uint64_t most;
 };
 
-// A reader is busy with its ring while later bytes may wait in the kernel.
-struct Backlog {
-  int64_t since;        // when that was first seen or the window was last looked at, or 0 if it is not so
-  uint64_t ring_bytes;  // all that had been read from rings then
-  uint32_t tcp_bytes;   // the same for TCP. Another count means another backlog
+// Room that a slow reader has added to its receive buffer. See progress.hpp.
+struct LentRoom {
+  uint32_t own_size;  // the buffer's size before, or 0 if none is lent
+  uint32_t kept;      // its size with the room that stays until the reader has caught up
+  uint32_t most;      // the largest that this has made it. Anything larger is the kernel's own tuning
+  bool has_advance;   // it has more than `kept` just now
+};
+
+// See rerouting.hpp.
+struct Rerouting {
+  uint32_t taken_origin;  // the kernel's counter less the socket's count, as of learning that
+  uint32_t sent_origin;
+  uint16_t looked_in;  // the second of the upkeep's last look for a map
+  uint8_t upkeeps;
+  Atomic<bool> was_seen;
 };
 
 struct Flow {
   // The tick at which an epoll set that would hear of the socket's errors last asked the kernel, or null.
   Atomic<const uint64_t*> set_asked_at;
 
+  Rerouting rerouting;
+
   // Under the receiving turn.
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
-  Backlog backlog;
+  int64_t unshown;        // bytes that have been read, for which the writer has had no room
+  uint32_t arrived;       // the count of TCP bytes, taken or queued, at the last look
+  uint32_t unused_room;   // of the last that was lent
+  int64_t shown_at;       // when the writer was last shown progress
+  LentRoom lent;
+  // A change that needs the agent: the size now in the upper half, and the one that is wanted in the lower.
+  Atomic<uint64_t> wanted_receive_buffer;
 
   // Under the sending turn.
   Peak sent;
@@ -41,6 +59,9 @@ struct Flow {
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
   Atomic<uint32_t> wanted_buffer;  // the size that the agent has yet to be seen to set, or 0
   int64_t widen_at;                // when the agent may next be asked to
+  Atomic<int64_t> refused_at;      // when the kernel cut its last write short, or 0 if it did not
+  int64_t credit;                  // how long it may wait for its reader. See pace.hpp
+  uint64_t credited_bytes;         // all that had been written to rings when that was last raised
 
   // Under both.
   int64_t keepalive_at;  // when the kernel's keepalive timer is next to be put back

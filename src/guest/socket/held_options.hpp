@@ -19,6 +19,9 @@ struct HeldOptions {
     get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close);
     get_option(descriptor, SOL_SOCKET, SO_OOBINLINE, urgent_in_line);
   }
+  [[nodiscard]] bool are_held() const {
+    return on_close.l_onoff != 0 && on_close.l_linger == 0 && urgent_in_line != 0;
+  }
   void apply(int descriptor) const {
     set_option(descriptor, SOL_SOCKET, SO_LINGER, on_close);
     set_option(descriptor, SOL_SOCKET, SO_OOBINLINE, urgent_in_line);

@@ -1,29 +1,38 @@
 // Whether other processes hold a socket. It takes a slot only while none does, and leaves its slot before it
 // gains a holder. tests/model/holders.pml is a model of this.
 //
-// A socket that has gone through exec, been passed or been taken has "changed hands". Nothing can tell who
-// holds it then, since a descriptor may lie in any namespace or any Unix socket's queue. So it stays on TCP
-// for good, in every holder. That also goes for one that a guest did not see made, or that was restored with
-// TCP_REPAIR, since the kernel's byte counts must have begun at its handshake (protocol/wire/positions.hpp).
+// A forked child that has made no call does not count (idle_child.hpp).
 //
-// Only forked relatives can share a socket and come back to rings. Each has a kHolderMark on it
-// (protocol/wire/marks.hpp), which the kernel removes when that process closes the socket or dies. The socket
-// has a kFamilyMark from its first fork until it changes hands. So a mark that is lost or refused means TCP.
+// Forked relatives know of each other. Each has a kHolderMark on the socket (protocol/wire/marks.hpp), which
+// the kernel removes when that process closes the socket or dies. The socket has a kFamilyMark from its first
+// fork until it changes hands. So a mark that is lost or refused counts as a change of hands.
+//
+// A socket that has gone through exec or been passed has "changed hands". No guest can tell who holds it
+// then, since a descriptor may lie in any namespace or any Unix socket's queue. So its offer states how many
+// descriptors and epoll registrations this process has, and the agent pairs it only if the kernel counts no
+// more. That is true of one moment, and the claim lapses if the process gains or gives away a reference
+// before the slot comes. tests/model/holders_counted.pml is a model of that.
 #pragma once
 
 #include "guest/link/mapping.hpp"
 #include "protocol/wire/mailbox.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
 
 enum class Census {
   kAlone,         // no other process holds the socket
   kShared,        // a relative does, or may
-  kChangedHands,  // for good
+  kChangedHands,  // only the kernel's count can tell
+  kBeyondProof,   // for good: it has been taken, rebuilt or restored, or its last holder has barred it
 };
 
 // SO_COOKIE, or 0 if the descriptor is no socket.
 uint64_t cookie_of(int descriptor);
+// The lower half of its number, which is all of a socket's. 0 if the descriptor is closed.
+uint32_t inode_of(int descriptor);
+// For a reason to stay on TCP that another holder could not find out. Needs no lock.
+void bar_every_holder(int descriptor);
 
 // One for each socket. It needs process_lock, unless a function says otherwise.
 class Holders {
@@ -35,7 +44,8 @@ class Holders {
   };
   void begin(uint64_t cookie, Start start);
 
-  // SO_COOKIE, which tells the socket from any other. Needs no lock.
+  // SO_COOKIE as it was at first or in its last slot, which a restore changes (process/identity.hpp). Needs
+  // no lock.
   [[nodiscard]] uint64_t cookie() const { return cookie_; }
 
   // Whether any connection that it has is one that it began. Needs no lock.
@@ -48,14 +58,27 @@ class Holders {
   // Whether it depends on what the relatives' page says (link/relatives.hpp).
   [[nodiscard]] bool has_relatives() const { return has_relatives_; }
 
+  // As far as this process knows without a census. Needs no lock.
+  [[nodiscard]] bool has_changed_hands() const { return has_changed_hands_; }
   // Whether a process with no guest may hold it. Needs no lock.
   [[nodiscard]] bool may_have_outsider(int descriptor) const {
-    return count_others(descriptor) == Census::kChangedHands;
+    return count_others(descriptor) >= Census::kChangedHands;
   }
   [[nodiscard]] Census census(int descriptor) const;
-  // When an offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
+  // For an offer that follows this census. Returns what the agent is to confirm.
+  wire::References claim(File& socket, Census census);
+  // When the offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
   // forgets all that was shared, and the socket may take the slot.
-  bool confirm_alone(int descriptor);
+  bool confirm_alone(File& socket);
+
+  // When the process gains a descriptor or a registration. For the latter the socket's watches_lock will do.
+  void forget_claim() { has_claim_ = false; }
+  // With the socket's watches_lock alone.
+  void count_registration(int change) { registrations_ += change; }
+
+  // CRIU has restored the socket, with its marks. It takes a slot only once an agent has stamped it.
+  void note_restore(uint64_t cookie) { restored_cookie_ = cookie; }
+  [[nodiscard]] bool is_restored() const { return restored_cookie_ != 0; }
 
   // When the kernel's socket has all its bytes again. CRIU refuses to dump a process with locks.
   void unmark(int descriptor);
@@ -68,12 +91,22 @@ class Holders {
   // Makes a call that closes one of the socket's descriptors, while `remaining` stays open.
   long close_duplicate(const Call& call, int remaining);
 
+  // Not 0 while it is shown to a child (idle_child.hpp). Both then give the backstop this as its guard.
+  uint64_t spells_token;
+
  private:
   [[nodiscard]] Census count_others(int descriptor) const;
+  [[nodiscard]] wire::References own_references(const File& socket) const;
+  [[nodiscard]] bool has_claim_lasted(File& socket) const;
   void forget_relatives(int descriptor);
 
   uint64_t cookie_;
-  uint32_t alone_at_;  // the process's count of children when it was last known to be the only holder
+  uint64_t restored_cookie_;
+  uint32_t alone_at_;    // the process's count of children when it was last known to be the only holder
+  uint32_t claimed_at_;  // and when it made its claim
+  wire::References claimed_;
+  uint32_t registrations_;
+  bool has_claim_;
   bool dials_;
   bool has_changed_hands_;
   bool was_shared_;     // before `alone_at_`
@@ -81,6 +114,9 @@ class Holders {
 };
 
 // The rest need process_lock.
+
+// Has `note_restore` called wherever that is due (process/identity.hpp).
+[[gnu::visibility("hidden")]] inline void (*look_for_restore)();
 
 // Around every fork and vfork. A socket made in between may or may not be in the child.
 void child_is_starting();

@@ -7,6 +7,7 @@
 
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
 #include "protocol/wire/positions.hpp"
 
@@ -28,36 +29,29 @@ bool may_have_direct_call(const Socket& socket, Use use) {
   return is_noted(socket.descriptor, use);
 }
 
-// Reads a queue's length while `counter` stands still, and passes both to `position`.
-template <typename Position>
-void learn_count(int descriptor, TcpCount& count, unsigned long queue, __u64 tcp_info::*counter,
-                 Position position) {
-  struct stat inode {};
-  tcp_info before{};
-  tcp_info after{};
-  if (sys(SYS_fstat, descriptor, &inode) != 0 || !get_option(descriptor, IPPROTO_TCP, TCP_INFO, before))
-    return;
-  for (int tries = 0; tries < 4; ++tries, before = after) {
-    const uint32_t queued = queued_bytes(descriptor, queue);
-    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, after) ||
-        static_cast<TcpState>(after.tcpi_state) != TcpState::kEstablished)
-      return;
-    if (before.*counter != after.*counter) continue;
-    count.bytes = static_cast<uint32_t>(position(after, queued, inode));
-    count.known = true;
-    return;
-  }
-}
-
 void learn_taken(Socket& socket) {
   // A direct write may be asleep in the kernel, which counts as one of `sleeping_writes` would.
   if (may_have_direct_call(socket, Use::kAny)) return;
   // Otherwise FIONREAD stops at an urgent mark, and the count would be too high.
   const bool stops_at_mark = socket.programs_options.urgent_in_line == 0;
   if (stops_at_mark) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
-  learn_count(socket.descriptor, socket.in.tcp, FIONREAD, &tcp_info::tcpi_bytes_received, wire::bytes_taken);
+  const auto queue = look_at_queue(socket.descriptor, FIONREAD, &tcp_info::tcpi_bytes_received);
   if (stops_at_mark)
     set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
+  struct stat inode {};
+  if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
+  socket.in.tcp.learn(wire::bytes_taken(queue->info, queue->length, inode));
+  socket.flow.rerouting.taken_origin = queue->info.tcpi_bytes_received - queue->length - socket.in.tcp.bytes;
+}
+
+void learn_sent(Socket& socket) {
+  if (may_have_direct_call(socket, Use::kWrites)) return;
+  if (may_have_direct_call(socket, Use::kAny)) socket.note(Fact::kHadEarlyCall);
+  const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
+  struct stat inode {};
+  if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
+  socket.out.tcp.learn(wire::bytes_sent(queue->info, queue->length, inode, socket.holders.dials()));
+  socket.flow.rerouting.sent_origin = sequence_sent(*queue) - socket.out.tcp.bytes;
 }
 
 // Each try fails if a record arrives during it. A thread that keeps the turn for long is reading the ring,
@@ -91,6 +85,20 @@ TcpState tcp_state(int descriptor) {
   return static_cast<TcpState>(state);
 }
 
+std::optional<KernelQueue> look_at_queue(int descriptor, unsigned long request, __u64 tcp_info::*counter) {
+  KernelQueue queue{};
+  if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info)) return std::nullopt;
+  for (int tries = 0; tries < 4; ++tries) {
+    const uint64_t before = queue.info.*counter;
+    queue.length = queued_bytes(descriptor, request);
+    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info) ||
+        static_cast<TcpState>(queue.info.tcpi_state) != TcpState::kEstablished)
+      break;
+    if (queue.info.*counter == before) return queue;
+  }
+  return std::nullopt;
+}
+
 void open_incoming(Socket& socket) {
   TcpCount& tcp = socket.in.tcp;
   const channel::Tail tail{socket.incoming(*socket.slot.load()).tail.load()};
@@ -98,19 +106,14 @@ void open_incoming(Socket& socket) {
     return;
   if (socket.kernel_waiters.load() != 0) return post_news(socket, SocketNews::kTookSlot);
   if (!tcp.known) learn_taken(socket);
-  if (tcp.known) socket.in.ring.arm(tcp.bytes);
+  if (!tcp.known || tail.open()) return;
+  confirm_taken(socket) ? socket.in.ring.arm(tcp.bytes) : socket.in.ring.report(tcp.bytes);
 }
 
 void open_outgoing(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (!socket.is(State::kRing)) return;
-  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites)) {
-    if (may_have_direct_call(socket, Use::kAny)) socket.note(Fact::kHadEarlyCall);
-    learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked,
-                [&](const tcp_info& info, uint32_t queued, const struct stat& inode) {
-                  return wire::bytes_sent(info, queued, inode, socket.holders.dials());
-                });
-  }
+  if (tcp.calls == 0 && !tcp.is_confirmed) tcp.known ? look_for_map(socket) : learn_sent(socket);
   // The reader compares the counts modulo 2^32.
   const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
   can_tell ? socket.out.ring.publish_sent(tcp.bytes + socket.tcp_under_way)
@@ -161,7 +164,8 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.side = static_cast<uint8_t>(mapping.side);
   socket.in.ring = {mapping.view, socket.incoming(slot)};
   socket.out.ring = {mapping.view, socket.outgoing(slot)};
-  socket.in.tcp.known = socket.out.tcp.known = false;
+  socket.in.tcp.forget();
+  socket.out.tcp.forget();
   socket.kernel_news = {};
   forget_doubt(socket);  // the peer offers only once it has read its last ring
   load_read_options(socket);
@@ -172,7 +176,7 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   own_tenancy(socket).descriptor.store(socket.descriptor);
   own_tenancy(socket).state.fetch_or(channel::Tenancy::kAttached |
                                      (socket.holders.dials() ? channel::Tenancy::kHasDialled : 0));
-  mapping.sockets[slot_index].store(&socket);
+  mapping.sockets.set(slot_index, &socket);
   socket.slot.store(&slot);
   advance(socket, Event::kTakeSlot);
   socket.slots_taken_before = slots_taken.fetch_add(1) + 1;

@@ -1,6 +1,10 @@
 // How a socket takes a slot, and how each of its rings comes to be used.
 #pragma once
 
+#include <linux/tcp.h>
+
+#include <optional>
+
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
@@ -19,6 +23,19 @@ inline bool peers_stream_has_ended(TcpState state) {
   return state > TcpState::kFinWait2;
 }
 
+// One of the kernel's queues, and its counters at the same moment.
+struct KernelQueue {
+  tcp_info info;
+  uint32_t length;
+};
+// Makes the ioctl while `counter` stands still. Nothing if it will not, or the connection is ending.
+std::optional<KernelQueue> look_at_queue(int descriptor, unsigned long request, __u64 tcp_info::*counter);
+
+// For the send queue: all that the kernel has taken to send, from an origin of its own.
+inline uint32_t sequence_sent(const KernelQueue& queue) {
+  return static_cast<uint32_t>(queue.info.tcpi_bytes_acked) + queue.length;
+}
+
 // Of the slot that the socket has, or has just left.
 inline channel::Tenancy& own_tenancy(const Socket& socket) {
   return socket.mapping->shared->tenancy(socket.slot_index, socket.side);
@@ -28,7 +45,7 @@ inline uint32_t peer_state(const Socket& socket) {
 }
 
 // With the turn of that direction, and a slot. Each does nothing while a call may be in the kernel.
-void open_incoming(Socket& socket);  // arms the ring
+void open_incoming(Socket& socket);  // says how much it has taken, and arms the ring if that is all
 void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
 
 // Read KernelOptions from the kernel.

@@ -1,6 +1,9 @@
 #include "guest/socket/leaving.hpp"
 
+#include "guest/socket/arrival.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 
@@ -53,12 +56,6 @@ void release_options(Socket& socket) {
   if ((tenancy & Tenancy::kDrained) == 0) put_options_back(socket, tenancy);
 }
 
-// With the sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt
-// needs.
-void match_options_to_ring(Socket& socket) {
-  has_unread_in_ring(socket) ? hold_options(socket) : release_options(socket);
-}
-
 // Whoever is copying the frozen bytes then knows not to trust the copy.
 void empty_frozen_ring(channel::Ring& ring) {
   ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());
@@ -80,6 +77,7 @@ void tell_both_sides(Socket& socket) {
 void give_up_tenancy(Socket& socket) {
   // Also for the epoll watches, which learn from it what has arrived.
   const bool is_sound = socket.in.ring.collect();
+  if (is_kept_for_child(*socket.mapping, socket.slot_index)) return;
   if (has_unread_in_ring(socket) && !socket.has(Fact::kRingIsNonsense) && socket.saved.load() == nullptr &&
       find_mark(socket.descriptor, wire::kOutsideMark))
     return;
@@ -90,7 +88,8 @@ void give_up_tenancy(Socket& socket) {
 
 void forget_slot(Socket& socket) {
   socket.slot.store(nullptr);
-  socket.in.tcp.known = socket.out.tcp.known = false;
+  socket.in.tcp.forget();
+  socket.out.tcp.forget();
   for (const Fact fact :
        {Fact::kUrgentIsExposed, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
     socket.forget(fact);
@@ -105,11 +104,11 @@ void let_go_of_slot(Socket& socket) {
   Mapping& mapping = *socket.mapping;
   if (socket.saved.load() != nullptr) count_move();
   note_leaving(socket);
-  socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
+  socket.read_at = last_arrival(socket, incoming_of(socket));
   socket.written_at =
-      std::max(socket.written_at, rough_time_of(socket.outgoing(*socket.slot.load()).stamp.load()));
+      std::max(socket.written_at, rough_time_of(stamp_of(socket.outgoing(*socket.slot.load()))));
   // First, since `finish_leaving` comes here again only while the socket has its slot.
-  mapping.sockets[socket.slot_index].store(nullptr);
+  mapping.sockets.set(socket.slot_index, nullptr);
   forget_slot(socket);
   let_go(mapping);
 }
@@ -178,6 +177,10 @@ void discard_saved(Socket& socket) {
 }
 
 }  // namespace
+
+void match_options_to_ring(Socket& socket) {
+  has_unread_in_ring(socket) ? hold_options(socket) : release_options(socket);
+}
 
 bool slot_is_spent(const Socket& socket) {
   const channel::Slot* slot = socket.slot.load();
@@ -322,17 +325,19 @@ void forget_parents_slot(Socket& socket) {
   go_on_without_slot(socket);
 }
 
+void begin_draining(Socket& socket) {
+  seal_rings(socket);
+  advance(socket, Event::kSeal);
+  announce_seal(socket);
+}
+
 void end_rings(Socket& socket, Cause cause) {
   if (socket.slot.load() == nullptr) return;
   if (cause != Cause::kChoice) {
     socket.barrier = wire::Reason::kClosing;
     socket.note(cause == Cause::kNonsense ? Fact::kRingIsNonsense : Fact::kKernelHasEnded);
   }
-  if (!socket.is(State::kDraining)) {
-    seal_rings(socket);
-    advance(socket, Event::kSeal);
-    announce_seal(socket);
-  }
+  if (!socket.is(State::kDraining)) begin_draining(socket);
   drain(socket);
 }
 
@@ -353,9 +358,7 @@ void finish_leaving(Socket& socket, bool has_both_turns) {
 }
 
 void end_all_rings(Mapping& mapping) {
-  for (const auto& entry : mapping.sockets) {
-    if (Socket* socket = entry.load()) end_rings(*socket);
-  }
+  mapping.sockets.for_each([](Socket& socket) { end_rings(socket); });
 }
 
 void settle(Socket& socket) {
@@ -370,9 +373,7 @@ void settle(Socket& socket) {
 }
 
 void settle_all(Mapping& mapping) {
-  for (const auto& entry : mapping.sockets) {
-    if (Socket* socket = entry.load()) settle(*socket);
-  }
+  mapping.sockets.for_each(settle);
 }
 
 void take_saved(Socket& socket, SavedBytes& saved) {
@@ -392,6 +393,7 @@ void end_handing_back(Socket& socket) {
 }
 
 void forget_connection(Socket& socket) {
+  bar_childs_resend(socket);
   end_rings(socket);
   if (socket.slot.load() != nullptr && channel::is_frozen(incoming_of(socket))) save_unread(socket);
   {
@@ -409,8 +411,9 @@ void forget_connection(Socket& socket) {
     drop_saved(socket);
   }
   if (socket.barrier == wire::Reason::kClosing) socket.barrier = wire::Reason::kNone;
-  // The kernel's counts begin again, and a hand-back's corrections to them would not (positions.hpp).
-  if (was_ever_rebuilt(socket.descriptor)) socket.holders.disown(socket.descriptor);
+  // The kernel's counts begin again, and the corrections to them would not (positions.hpp).
+  if (was_ever_rebuilt(socket.descriptor) || socket.holders.is_restored())
+    socket.holders.disown(socket.descriptor);
   remove_lasting_marks(socket.descriptor, wire::kResetMark);
   remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kTakenMark, wire::kToldMark));
   remove_name_marks(socket.descriptor);

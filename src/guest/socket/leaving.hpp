@@ -77,7 +77,12 @@ void join_in_saving(Socket& socket);
 
 // Does nothing without a slot.
 void end_rings(Socket& socket, Cause cause = Cause::kChoice);
+// Its first step, for a socket in State::kRing, which keeps its slot until `settle`.
+void begin_draining(Socket& socket);
 void end_all_rings(Mapping& mapping);
+// Gives a socket with a sealed ring the options kWhileUnread, or the program's if the ring is read. With the
+// sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt needs.
+void match_options_to_ring(Socket& socket);
 // For a socket whose rings have ended. Copies its unread bytes to SavedBytes, and freezes the ring. `settle`
 // then gives up the slot. False if there is no memory, and nothing has changed then.
 bool save_unread(Socket& socket);

@@ -14,6 +14,7 @@
 #include "guest/socket/rebuilding.hpp"
 #include "guest/socket/ring_proof.hpp"
 #include "guest/sys/marks.hpp"
+#include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -39,10 +40,15 @@ bool has_ended(const Socket& socket, int descriptor) {
          (!may_be_rebuilt(socket) || (!is_being_rebuilt(descriptor) && looks_ended(descriptor)));
 }
 
-// How many bytes this holder has sent over TCP since its ring's last, or 0 if they do not count.
+// How many bytes this holder knows to have gone over TCP since its ring's last, or 0 if they do not count.
+// A relative may have resent one.
 int32_t sent_after_ring(const Socket& socket) {
-  if (!socket.out.tcp.known || socket.has(Fact::kUrgentIsExposed)) return 0;
-  return std::max(static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load()), 0);
+  const bool was_resent = (peer_state(socket) & Tenancy::kLastByteIsTaken) != 0 &&
+                          (own_tenancy(socket).state.load() & Tenancy::kIsResending) == 0;
+  const int32_t least = was_resent ? 1 : 0;
+  if (!socket.out.tcp.known || socket.has(Fact::kUrgentIsExposed)) return least;
+  return std::max(static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load()),
+                  least);
 }
 
 // Whether the peer's kernel has acknowledged a byte that was sent after the ring's last. The peer cannot read
@@ -104,7 +110,10 @@ bool is_later_byte_acknowledged(const Socket& socket) {
 uint64_t count_of_answer(const Socket& socket, const tcp_info& info) {
   channel::Slot* slot = socket.slot.load();
   const uint32_t announced = slot != nullptr ? socket.incoming(*slot).tcp_sent.load() : 0;
-  const auto to_come = static_cast<int32_t>(announced - 1 - static_cast<uint32_t>(info.tcpi_bytes_received));
+  struct stat inode {};
+  if (socket.holders.is_restored()) sys(SYS_fstat, socket.descriptor, &inode);
+  const auto to_come =
+      static_cast<int32_t>(announced - 1 - static_cast<uint32_t>(wire::bytes_taken(info, 0, inode)));
   return announced != 0 ? info.tcpi_bytes_received + to_come + 1 : 0;
 }
 
@@ -154,12 +163,9 @@ void note_reset(Socket& socket, int descriptor) {
   socket.note(Fact::kWasReset);
 }
 
-}  // namespace
-
-Fate fate_of_sent(const Socket& socket, int descriptor) {
-  if (socket.has(Fact::kHasFailed) || socket.has(Fact::kSentAreSettled) || !has_bytes_at_stake(socket))
-    return Fate::kSafe;
-  if (socket.is(State::kDraining) && is_followed_on_tcp(socket, descriptor)) return Fate::kSafe;
+Fate fate_in_ring(const Socket& socket, int descriptor) {
+  if (!has_bytes_at_stake(socket)) return Fate::kSafe;
+  if (!socket.is(State::kRing) && is_followed_on_tcp(socket, descriptor)) return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
   const bool ended = has_ended(socket, descriptor);
   const uint32_t header = socket.mapping->shared->header.state.load();
@@ -170,9 +176,20 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   if ((header & Header::kSealed) != 0 && (has_reset_on_close(peer) || has_peer_answered(socket, descriptor)))
     return Fate::kSafe;
   // A dead process's FIN may wait for ever behind bytes that this end has no room for.
-  if (ended || ((header & Header::died(1 - socket.side)) != 0 && (peer & Tenancy::kOutlivedRings) == 0))
-    return Fate::kLost;
+  const bool may_live_on = (peer & (Tenancy::kOutlivedRings | Tenancy::kHasIdleChild)) != 0;
+  if (ended || ((header & Header::died(1 - socket.side)) != 0 && !may_live_on)) return Fate::kLost;
   return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
+}
+
+}  // namespace
+
+Fate fate_of_sent(const Socket& socket, int descriptor) {
+  if (socket.has(Fact::kHasFailed) || socket.has(Fact::kSentAreSettled)) return Fate::kSafe;
+  const Fate fate = fate_in_ring(socket, descriptor);
+  const ChildsResend resend = childs_resend(socket, descriptor);
+  return resend == ChildsResend::kNone       ? fate
+         : resend == ChildsResend::kUnderWay ? Fate::kUnknown
+                                             : Fate::kLost;
 }
 
 uint32_t events_of_loss(Socket& socket, uint32_t events) {

@@ -37,7 +37,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events);
 // otherwise depend on the agent for the news of a death.
 inline bool is_time_to_look_for_death(const channel::Ring& outgoing, int64_t now) {
   constexpr int64_t kInterval = 200 * kMicrosecond;  // for the thread, over all its sockets
-  return now - rough_time_of(outgoing.stamp.load()) >= kInterval &&
+  return now - rough_time_of(stamp_of(outgoing)) >= kInterval &&
          now - front::this_thread().looked_for_death_at >= kInterval;
 }
 // With no lock held.

@@ -9,18 +9,23 @@
 #include <span>
 
 #include "guest/link/session.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
 #include "guest/socket/payoff.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 
 bool eager;
 bool every_call_waits;
+bool waits_are_patient;
 
 namespace {
 
@@ -30,6 +35,7 @@ constexpr int64_t kFirstRetry = 2 * kMillisecond;
 constexpr uint32_t kRefusalsPerDoubling = 4;
 constexpr uint32_t kMostDoublings = 10;
 constexpr int64_t kEagerWait = 30 * kMillisecond;
+constexpr int64_t kPatientWait = 20 * kSecond;
 
 constexpr int kTokenIndexBits = 16;
 static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
@@ -40,6 +46,15 @@ uint64_t offers_made;
 // A listener moves the levels to memory that its children share.
 Levels own_levels;
 Atomic<Levels*> shared_levels;
+
+constinit Prospects prospects[256]{};  // by service
+// Those of the first listener share the page of small variables, so that a fork copies no page for them.
+constinit Prospects of_first_listener{};
+Atomic<uint8_t> first_listeners_service;
+
+Prospects& prospects_of(uint8_t service) {
+  return service != 0 && service == first_listeners_service.load() ? of_first_listener : prospects[service];
+}
 
 Levels& levels() {
   Levels* shared = shared_levels.load();
@@ -61,14 +76,37 @@ uint32_t points_to_offer(const Socket& socket) {
   return Levels::points_to_offer(levels().of(socket.offering.service), !live_mappings.empty());
 }
 
+uint64_t ring_points(const Socket& socket) {
+  return uint64_t{socket.in.ring_calls} + socket.out.ring_calls +
+         (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
+}
+
 // How many have been made since the last slow call.
 uint32_t take_direct_calls(Socket& socket) {
   const auto allowed = static_cast<int32_t>(std::exchange(socket.offering.direct_calls, 0));
   return allowed - std::clamp(socket.direct_calls_left, 0, allowed);
 }
 
-void add_traffic(Offering& offering, uint64_t points) {
-  offering.traffic = std::min<uint64_t>(offering.traffic + points, UINT16_MAX);
+int64_t milliseconds_now() {
+  return rough_now() / kMillisecond;
+}
+
+// NEARWIRE_EAGER asks for rings whether or not they pay.
+uint32_t gap_of(const Socket& socket, int64_t now = milliseconds_now()) {
+  return eager ? 0 : socket.offering.pace.gap(socket.offering.traffic + ring_points(socket), now);
+}
+
+void join_service(Socket& socket, uint8_t service) {
+  socket.offering.service = service;
+  if (socket.offering.pace.has_begun()) return;
+  const int64_t now = milliseconds_now();
+  socket.offering.pace.begin(now);
+  prospects_of(service).note_opening(now);
+}
+
+void leave_service(const Offering& offering) {
+  const int64_t now = milliseconds_now();
+  if (offering.pace.has_begun()) prospects_of(offering.service).note_end(offering.pace.age(now), now);
 }
 
 // Once a connection has been offered, it is known to last.
@@ -77,29 +115,45 @@ bool has_enough_traffic(const Socket& socket) {
   return offering.cookie != 0 || offering.cost != 0 || offering.traffic >= points_to_offer(socket);
 }
 
+void add_traffic(Socket& socket, uint64_t points) {
+  Offering& offering = socket.offering;
+  offering.traffic = std::min<uint64_t>(offering.traffic + points, UINT16_MAX);
+  if (points == 0 || !socket.is(State::kFresh)) return;
+  join_service(socket, offering.service);  // if another process dialled or accepted it
+  const int64_t now = milliseconds_now();
+  offering.pace.add(std::min<uint64_t>(points, UINT16_MAX), now);
+  const bool is_too_quiet =
+      has_enough_traffic(socket) &&
+      prospects_of(offering.service).is_too_quiet(gap_of(socket, now), offering.pace.age(now));
+  if (std::exchange(offering.is_too_quiet, is_too_quiet) || !is_too_quiet) return;
+  record_of(socket).replace_reason(Reason::kLittleTraffic, Reason::kTooQuiet);
+}
+
 // A session begins with the first write, so that the agent can count the process's bytes. But it costs more
 // than a short connection does.
 bool wants_session(const Socket& socket) {
   return !socket.holders.was_ever_shared() && session_is_due();
 }
 
-// A worker that is passed all its connections makes no offer, and the agent would take it for a program
-// outside Nearwire. So it calls once they have been busy, which a program that ends with its one connection
-// seldom is.
+// A program that was given its connection may end with it, and no level outlives that program. So it calls
+// the agent only once such connections have been busy, as a worker's soon are.
 bool is_busy_with_given_sockets(const Socket& socket, uint64_t points) {
   constexpr uint64_t kBusy = 1024;
   static constinit Atomic<uint64_t> given_traffic;
-  return socket.is(State::kPinned) && socket.barrier == Reason::kShared && session_is_due() &&
+  return socket.holders.has_changed_hands() && session_is_due() &&
          given_traffic.fetch_add(points) + points >= kBusy;
 }
 
-// A child may exit without closing its socket, so its session counts as a loss until an offer has paid. That
-// is noted first, so that its siblings do not all try meanwhile.
 void note_cost_of_session(Socket& socket) {
   Offering& offering = socket.offering;
   offering.level = levels().of(offering.service);
-  levels().note_loss(offering.service, offering.level);
   offering.cost = kPointsForChannel;
+  offering.is_on_trial = true;
+  levels().put_on_trial(offering.service, sys(SYS_getpid), rough_now(), is_alive);
+}
+
+void end_trial(Offering& offering) {
+  if (std::exchange(offering.is_on_trial, false)) levels().end_trial(offering.service, sys(SYS_getpid));
 }
 
 void open_account(Socket& socket) {
@@ -110,10 +164,9 @@ void open_account(Socket& socket) {
 
 void close_account_if_paid(Socket& socket) {
   Offering& offering = socket.offering;
-  const uint64_t points = uint64_t{socket.in.ring_calls} + socket.out.ring_calls +
-                          (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
-  if (offering.cost == 0 || points < offering.cost) return;
+  if (offering.cost == 0 || ring_points(socket) < offering.cost) return;
   offering.cost = 0;
+  end_trial(offering);
   levels().note_gain(offering.service, offering.level);
 }
 
@@ -152,7 +205,8 @@ bool wants_slot(const Socket& socket) {
 }
 
 bool offer_is_due(const Socket& socket) {
-  return socket.is(State::kFresh) && wants_slot(socket) &&
+  return socket.is(State::kFresh) && !socket.offering.is_too_quiet && wants_slot(socket) &&
+         (eager || has_agent() || !socket.holders.has_changed_hands()) &&
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }
 
@@ -178,9 +232,10 @@ void back_off(Socket& socket, Reason reason) {
   Offering& offering = socket.offering;
   const uint32_t doublings = offering.refusals / kRefusalsPerDoubling;
   if (doublings < kMostDoublings) ++offering.refusals;
+  offering.refusal = static_cast<uint8_t>(reason);
   offering.retry_at = rough_now() + (kFirstRetry << doublings);
   advance(socket, Event::kOfferEnds);
-  record_of(socket).reason.store_release(static_cast<uint32_t>(reason));
+  record_of(socket).set_reason(reason);
 }
 
 // A connection that was refused during a slow login may then turn to bulk. Each doubling of its bytes ends
@@ -204,9 +259,10 @@ void offer(Socket& socket) {
     advance(socket, Event::kOffer);
     return;
   }
+  if (is_rerouted(socket)) return bar_from_rings(socket, Reason::kRerouted);
   const Census census = socket.holders.census(socket.descriptor);
-  if (census == Census::kChangedHands) return bar_from_rings(socket, Reason::kShared);
-  if (census == Census::kShared) return back_off(socket, Reason::kShared);
+  if (census == Census::kBeyondProof) return bar_from_rings(socket, Reason::kShared);
+  if (census == Census::kShared && !may_resume(socket)) return back_off(socket, Reason::kForked);
   if (!read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
       !get_option(socket.descriptor, SOL_SOCKET, SO_COOKIE, message.cookie)) {
     return;
@@ -215,7 +271,10 @@ void offer(Socket& socket) {
   message.flags = eager ? wire::Offer::kWithinVm : 0;
   message.token = (++offers_made << kTokenIndexBits) | socket.index();
   message.descriptor = socket.descriptor;
-  message.lane = socket.offering.lane;
+  message.references = socket.holders.claim(socket, census);
+  message.gap = gap_of(socket);
+  message.siblings = std::clamp(prospects_of(socket.offering.service).connections() - 1, 0, UINT8_MAX);
+  message.lane = lane_to_offer(socket, census);
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
   if (socket.offering.cookie == 0 && socket.offering.cost == 0) open_account(socket);
@@ -288,30 +347,31 @@ bool is_within_vm(int descriptor) {
                             [](uint8_t one, uint8_t other) { return one == other; });
 }
 
-// No migration is over so soon.
-void ask_for_probe_if_quiet(const Socket& socket) {
-  constexpr uint32_t kQuietMilliseconds = 10;
+void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
+  constexpr uint32_t kLongestJiffy = 10;  // no migration is over so soon
+  const uint32_t quiet_ms = std::max(settled_ms, 2 * kLongestJiffy) - kLongestJiffy;
   tcp_info info{};
   if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      info.tcpi_last_data_sent >= kQuietMilliseconds && !is_within_vm(socket.descriptor))
+      info.tcpi_last_data_sent >= quiet_ms && !is_within_vm(socket.descriptor))
     send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
-bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
+bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.options.reports_queue = reports_queue(socket.descriptor);
-  if (!wants_slot(socket) || !socket.holders.confirm_alone(socket.descriptor) ||
-      !take_slot(socket, mapping, slot))
+  if (!wants_slot(socket) || !confirm_slot(socket, mapping, message.slot) ||
+      !take_slot(socket, mapping, message.slot))
     return false;
   socket.offering.tcp_bytes = socket.offering.retry_at = socket.offering.refusals = 0;
-  ask_for_probe_if_quiet(socket);
+  prospects_of(socket.offering.service).note_slot();
+  ask_for_probe_if_quiet(socket, message.settled_ms);
   return true;
 }
 
 template <typename IsOver>
 void wait_eagerly(IsOver is_over) {
-  for (const int64_t until = rough_now() + kEagerWait; rough_now() < until && !signal_is_held();
-       nap(20 * kMicrosecond)) {
+  const int64_t until = rough_now() + (waits_are_patient ? kPatientWait : kEagerWait);
+  for (; rough_now() < until && !signal_is_held(); nap(20 * kMicrosecond)) {
     handle_agent_notices();
     if (is_over()) return;
   }
@@ -338,29 +398,31 @@ void allow_direct_calls(Socket& socket) {
   Offering& offering = socket.offering;
   // If this call moved no bytes, it has counted no direct calls and made no offer. A loop that always finds
   // its socket empty at the slow call must not be missed.
-  add_traffic(offering, take_direct_calls(socket));
+  add_traffic(socket, take_direct_calls(socket));
   const bool has_tried = std::exchange(offering.has_tried, false);
   uint32_t calls = kWithNothingToDo;
   if (socket.is(State::kFresh) && wants_slot(socket)) {
     // The call that makes up the points must be a slow one. If that one moved no bytes, the next is slow too.
     const uint32_t lacking = has_enough_traffic(socket) ? 0 : points_to_offer(socket) - offering.traffic;
     const bool is_due = lacking <= 1 && offer_is_due(socket) && !has_tried;
+    const uint32_t while_quiet = (prospects[offering.service].was_refused() ? 4 : 1) * kBetweenLooks;
     calls = is_due || wants_session(socket) ? 0
             : lacking > 0                   ? std::min(lacking - 1, kBetweenLooks)
+            : offering.is_too_quiet         ? while_quiet
                                             : kBetweenLooks / 2;
   }
-  if (eager && !offering.was_awaited) calls = 0;
+  if ((eager && !offering.was_awaited) || has_lent_room(socket)) calls = 0;
   offering.direct_calls = calls;
   socket.direct_calls_left = static_cast<int32_t>(calls);
 }
 
 void note_destination(Socket& socket, const void* address, size_t size) {
-  socket.offering.service = service_number(static_cast<const unsigned char*>(address), size);
+  join_service(socket, service_number(static_cast<const unsigned char*>(address), size));
   allow_direct_calls(socket);
 }
 
 void note_listener(Socket& socket, const Socket& listener) {
-  socket.offering.service = listener.offering.service;
+  join_service(socket, listener.offering.service);
   socket.options.receive_timeout_is_past = listener.options.receive_timeout_is_past;
   socket.options.send_timeout_is_past = listener.options.send_timeout_is_past;
   allow_direct_calls(socket);
@@ -375,7 +437,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   if (sent) add_tcp_bytes(bytes);
   // This call stands for the direct ones before it.
   const uint64_t points = (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint);
-  add_traffic(offering, points);
+  add_traffic(socket, points);
   hurry_if_busy(offering, bytes);
   const bool due = has_enough_traffic(socket) && offer_is_due(socket);
   offering.has_tried = due;
@@ -411,12 +473,13 @@ void accept_slot(const wire::Attach& message) {
   if (socket != nullptr) note_near(socket->offering.peer_hash);
   if (mapping != nullptr && message.slot < channel::kSlots) {
     // The other side can forge this end's leaving, to have the agent give the slot out again.
-    Socket* tenant = mapping->sockets[message.slot].load();
+    Socket* tenant = mapping->sockets.at(message.slot);
     if (tenant != nullptr) end_rings(*tenant, Cause::kNonsense);
-    if (tenant == nullptr && socket != nullptr && tries_slot(*socket, *mapping, message.slot))
+    if (tenant == nullptr && socket != nullptr && tries_slot(*socket, *mapping, message))
       return reunion.prompt_others(*socket);
     for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);
-    mapping->shared->tenancy(message.slot, message.side).state.fetch_or(channel::Tenancy::kLeft);
+    if (!is_kept_for_child(*mapping, message.slot))
+      mapping->shared->tenancy(message.slot, message.side).state.fetch_or(channel::Tenancy::kLeft);
   }
   if (socket != nullptr) advance(*socket, Event::kOfferEnds);
 }
@@ -424,8 +487,11 @@ void accept_slot(const wire::Attach& message) {
 void accept_refusal(const wire::Refuse& message) {
   Socket* socket = offered_socket(message.token);
   if (socket == nullptr) return;
-  if (message.is_kept != 0) return record_of(*socket).reason.store_release(message.reason);
-  back_off(*socket, static_cast<Reason>(message.reason));
+  const auto reason = static_cast<Reason>(message.reason);
+  if (message.is_kept != 0) return record_of(*socket).set_reason(reason);
+  if (reason == Reason::kTooQuiet)
+    prospects_of(socket->offering.service).note_refusal(gap_of(*socket), message.longest_gap);
+  reason == Reason::kRerouted ? bar_from_rings(*socket, reason) : back_off(*socket, reason);
 }
 
 void void_offers() {
@@ -452,6 +518,7 @@ void begin_service(Socket& listener) {
   read_endpoint(SYS_getsockname, listener.descriptor, own);
   listener.offering.service = service_number(reinterpret_cast<const unsigned char*>(&own), sizeof own);
   if (shared_levels.load() != nullptr) return;
+  first_listeners_service.store(listener.offering.service);
   if (void* page = map_memory(sizeof(Levels), MAP_SHARED | MAP_ANONYMOUS))
     shared_levels.store(new (page) Levels(own_levels));
 }
@@ -459,10 +526,12 @@ void begin_service(Socket& listener) {
 // An offer that was never answered has cost little beside a connection that went on for long.
 void judge_offer(Socket& socket) {
   close_account_if_paid(socket);
-  const Offering& offering = socket.offering;
+  Offering& offering = socket.offering;
+  end_trial(offering);
+  leave_service(offering);
   if (offering.cost == 0 && offering.cookie == 0)
     return levels().note_unoffered(offering.service, offering.traffic, rough_now());
-  if (offering.cost == 0) return;
+  if (offering.cost == 0 || offering.pace.age(milliseconds_now()) >= Prospects::kShortestLife) return;
   // The calls that it made while the offer stood were not counted.
   tcp_info kernels{};
   get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, kernels);
@@ -491,7 +560,9 @@ void bar_from_rings(Socket& socket, Reason reason) {
 Reason reason_for_tcp(const Socket& socket) {
   if (socket.is(State::kRing)) return Reason::kNone;
   if (socket.barrier != Reason::kNone) return socket.barrier;
-  return socket.is(State::kOffered) ? Reason::kOffered : Reason::kLittleTraffic;
+  if (socket.offering.found_no_bells && !socket.is(State::kOffered)) return Reason::kManyPollers;
+  if (socket.is(State::kOffered)) return Reason::kOffered;
+  return socket.offering.is_too_quiet ? Reason::kTooQuiet : Reason::kLittleTraffic;
 }
 
 }  // namespace nearwire::guest

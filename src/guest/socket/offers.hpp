@@ -8,9 +8,10 @@
 namespace nearwire::guest {
 
 // NEARWIRE_EAGER. With the value "wait", which is for test suites, even a call that must not block waits for
-// a slot and for room in its pool.
+// a slot and for room in its pool. "patient" does that for so long that a slow agent changes no result.
 [[gnu::visibility("hidden")]] extern bool eager;
 [[gnu::visibility("hidden")]] extern bool every_call_waits;
+[[gnu::visibility("hidden")]] extern bool waits_are_patient;
 
 // These need no lock.
 

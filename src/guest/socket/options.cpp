@@ -7,12 +7,17 @@
 #include <algorithm>
 #include <optional>
 
+#include "guest/socket/arrival.hpp"
+#include "guest/socket/buffer_size.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/kernel_tls.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
@@ -38,15 +43,17 @@ bool bar_for_option(Socket& socket) {
   return has_buffered(socket);
 }
 
-// That changes SO_RCVLOWAT and SO_KEEPALIVE for a moment.
+// That changes these options for a moment.
 long make_outside_upkeep(Socket& socket, const Call& call) {
   std::optional<InTurn> turn;
-  if (is_option(call, SOL_SOCKET, SO_RCVLOWAT) || is_option(call, SOL_SOCKET, SO_KEEPALIVE))
+  if (is_option(call, SOL_SOCKET, SO_RCVLOWAT) || is_option(call, SOL_SOCKET, SO_KEEPALIVE) ||
+      is_option(call, SOL_SOCKET, SO_BUF_LOCK) || is_option(call, IPPROTO_TCP, TCP_WINDOW_CLAMP)) {
     turn.emplace(socket, socket.in.turn);
+  }
   return make_intact(socket, call);
 }
 
-// A call that fails leaves the socket on rings. One that succeeds is made again after the hand-back.
+// A call that succeeds is made again after the hand-back.
 long make_then_bar(Socket& socket, const Call& call) {
   const long result = make_outside_upkeep(socket, call);
   return result >= 0 && bar_for_option(socket) ? kHandBackFirst : result;
@@ -58,20 +65,35 @@ long bar_then_make(Socket& socket, const Call& call) {
   return bar_for_option(socket) ? kHandBackFirst : make(call);
 }
 
-// What setsockopt gives on a new socket that is not connected, or 0 if there is no room for one.
-long try_on_spare_socket(const Call& call) {
+// What setsockopt gives on a new socket like this one that is not connected, or 0 if there is no room for
+// one.
+long try_on_spare_socket(const Socket& socket, const Call& call) {
+  int family = AF_INET;
+  get_option(socket.descriptor, SOL_SOCKET, SO_DOMAIN, family);
   Call trial = call;
-  trial.arg[0] = open_own(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  trial.arg[0] = open_own(SYS_socket, family, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (trial.arg[0] < 0) return 0;
   const long result = make(trial);
   sys(SYS_close, trial.arg[0]);
   return result;
 }
 
+// A call that fails leaves the socket on rings, and a hand-back that fails leaves the option unset. So a
+// spare socket tells which of the two is to come first.
+long set_kernels_option(Socket& socket, const Call& call) {
+  constexpr int kFirstOfFirewalls = 64;  // these change the machine, and not the socket
+  const int level = static_cast<int>(call.arg[1]);
+  const int name = static_cast<int>(call.arg[2]);
+  const bool may_try = level == SOL_SOCKET || level == IPPROTO_TCP || name < kFirstOfFirewalls;
+  return !is_kernels_alone(socket) && may_try && try_on_spare_socket(socket, call) == 0
+             ? bar_then_make(socket, call)
+             : make_then_bar(socket, call);
+}
+
 // The bytes must be handed back before the call is made, so a spare socket tells whether it will fail.
 long rewire(Socket& socket, const Call& call) {
   const bool is_tls = socket.barrier == Reason::kNone && asks_for_tls(call);
-  const long trial = is_tls || socket.is(State::kRing) ? try_on_spare_socket(call) : 0;
+  const long trial = is_tls || socket.is(State::kRing) ? try_on_spare_socket(socket, call) : 0;
   if (is_tls && trial == -ENOTCONN && put_off_tls(socket.descriptor)) return 0;
   return trial == 0 || trial == -ENOTCONN ? bar_then_make(socket, call) : trial;
 }
@@ -93,12 +115,21 @@ long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
   const long result = make(call);
   socket.flow.keepalive_at = 0;
+  if (is_option(call, SOL_SOCKET, SO_KEEPALIVE) && socket.is(State::kRing)) ask_to_hear_of_stalls(socket);
   if (result == 0) note_past_timeout(socket.options, call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) socket.options.reports_queue = reports_queue(socket.descriptor);
   if (result != 0 || (socket.slot.load() == nullptr && !socket.is(State::kListening))) return result;
   load_read_options(socket);
   load_write_options(socket);
   load_ring_limit(socket);
+  return result;
+}
+
+// The program's size replaces any loan.
+long set_receive_buffer(Socket& socket, const Call& call) {
+  const InTurn turn(socket, socket.in.turn);
+  const long result = make_intact(socket, call);
+  if (result == 0) socket.flow.lent = {};
   return result;
 }
 
@@ -159,6 +190,14 @@ void show_held_option(Socket& socket, const Call& call) {
                                          : overwrite_value(call, programs.urgent_in_line);
 }
 
+long show_receive_buffer(Socket& socket, const Call& call) {
+  const InTurn turn(socket, socket.in.turn);
+  const long result = make_intact(socket, call);
+  if (result == 0 && has_lent_room(socket))
+    overwrite_value(call, without_lent_room(socket, kReceiveBuffer.size(socket.descriptor)));
+  return result;
+}
+
 void show_error(Socket& socket, const Call& call) {
   int error = static_cast<int>(-take_held_error(socket));
   if (error == 0 && copy(&error, pointer<void>(call.arg[3]), sizeof error))
@@ -184,10 +223,9 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   info.tcpi_bytes_sent += socket.out.ring_bytes;
   info.tcpi_bytes_acked += socket.out.ring_bytes;
   info.tcpi_bytes_received += socket.in.ring_bytes + buffered_bytes(socket);
-  const int64_t arrived_at =
-      std::max(socket.read_at, slot != nullptr ? rough_time_of(socket.incoming(*slot).stamp.load()) : 0);
+  const int64_t arrived_at = slot != nullptr ? last_arrival(socket, socket.incoming(*slot)) : socket.read_at;
   const int64_t written_at =
-      std::max(socket.written_at, slot != nullptr ? rough_time_of(socket.outgoing(*slot).stamp.load()) : 0);
+      std::max(socket.written_at, slot != nullptr ? rough_time_of(stamp_of(socket.outgoing(*slot))) : 0);
   bring_forward(info.tcpi_last_data_recv, arrived_at);
   bring_forward(info.tcpi_last_data_sent, written_at);
   bring_forward(info.tcpi_last_ack_recv, std::max(arrived_at, written_at));
@@ -237,6 +275,8 @@ bool bar_if_urgent_data_waits(Socket& socket) {
 
 long set_socket_option(Socket& socket, const Call& call) {
   if (needs_tls_attached(call)) return kHandBackFirst;
+  if (is_option(call, SOL_SOCKET, SO_RCVBUF) || is_option(call, SOL_SOCKET, SO_RCVBUFFORCE))
+    return set_receive_buffer(socket, call);
   const OptionKind kind = kind_of_option(call);
   if (kind != OptionKind::kHarmless) begin_use(socket);
   switch (kind) {
@@ -245,7 +285,7 @@ long set_socket_option(Socket& socket, const Call& call) {
     case OptionKind::kHeld:
       return set_held_option(socket, call);
     case OptionKind::kKernelOnly:
-      return make_then_bar(socket, call);
+      return set_kernels_option(socket, call);
     case OptionKind::kRewires:
       return rewire(socket, call);
     default:
@@ -261,6 +301,7 @@ long get_socket_option(Socket& socket, const Call& call) {
   if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) return bar_then_make(socket, call);
   if (is_option(call, IPPROTO_TCP, wire::kKernelsTcpInfo))
     return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
+  if (is_option(call, SOL_SOCKET, SO_RCVBUF)) return show_receive_buffer(socket, call);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
   if (asks_error || is_option(call, IPPROTO_TCP, TCP_INFO)) catch_up_on_loss(socket);
   const long result = make_outside_upkeep(socket, call);
@@ -293,6 +334,7 @@ long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.is(State::kListening) || how < SHUT_RD || how > SHUT_RDWR) return kPass;
   end_rings_before_shutdown(socket);
+  if (how != SHUT_RD) prove_for_child_before_fin(socket);
   if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
   const long result = make_intact(socket, call);
   // The kernel has woken its watchers, but may have nothing to tell them.

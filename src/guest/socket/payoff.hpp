@@ -57,6 +57,28 @@ class Levels {
   void note_gain(uint8_t service, uint8_t level) {
     set(service, std::min<uint8_t>(of(service), std::max<uint8_t>(level, 1) - 1));
   }
+  // A forked child may exit without closing its socket, and so without judging its offer. So one child at a
+  // time is on trial, and a later one that finds it dead with its offer unpaid counts the loss. A child that
+  // outlives the trial proves nothing either way, and the next trial is twice as long. So a pool of
+  // servers that stay raises no level.
+  template <typename IsAlive>
+  void put_on_trial(uint8_t service, uint32_t child, int64_t now, IsAlive is_alive) {
+    constexpr int64_t kFirstTrial = kPeriod / 8;
+    constexpr int kMostDoublings = 7;
+    Service& state = services_[service];
+    const uint32_t last = state.on_trial.load();
+    const bool is_living = last != 0 && is_alive(last);
+    const uint8_t doublings = state.doublings.load();
+    if (is_living && now - state.trial_began.load() < kFirstTrial << doublings) return;
+    if (last != 0 && !is_living) note_loss(service, of(service));
+    if (is_living || last == 0)
+      state.doublings.store(is_living ? std::min(doublings + 1, kMostDoublings) : 0);
+    state.trial_began.store(now);
+    state.on_trial.store(child);
+  }
+  // For a child that judges its own offer.
+  void end_trial(uint8_t service, uint32_t child) { services_[service].on_trial.compare_exchange(child, 0); }
+
   // For a connection that ends with no offer to judge.
   void note_unoffered(uint8_t service, uint32_t points, int64_t now) {
     Service& state = services_[service];
@@ -75,8 +97,11 @@ class Levels {
  private:
   struct Service {
     channel::Atomic<uint8_t> level;
-    channel::Atomic<uint32_t> points;   // of unoffered connections, since the level was last set
-    channel::Atomic<uint32_t> sank_in;  // the period in which the level last sank
+    channel::Atomic<uint8_t> doublings;  // of the trial's length
+    channel::Atomic<uint32_t> points;    // of unoffered connections, since the level was last set
+    channel::Atomic<uint32_t> sank_in;   // the period in which the level last sank
+    channel::Atomic<uint32_t> on_trial;  // a process id, or 0
+    channel::Atomic<int64_t> trial_began;
   };
 
   void set(uint8_t service, uint8_t level) {

@@ -25,6 +25,13 @@ int taken_error(const Socket& socket) {
   return mark && mark->length == 1 ? static_cast<int>(mark->number) : 0;
 }
 
+// CRIU saves no error, and gives a socket a new cookie. Only an error closes one that has not shut down.
+bool was_reset_before_dump(const Socket& socket) {
+  return may_have_been_dumped.load() && !socket.has(Fact::kShutForWriting) &&
+         tcp_state(socket.descriptor) == TcpState::kClosed &&
+         cookie_of(socket.descriptor) != socket.holders.cookie();
+}
+
 }  // namespace
 
 void hold_error(Socket& socket, int error) {
@@ -63,7 +70,11 @@ void learn_of_relatives_error(Socket& socket) {
 
 // A holder that is stopped in its step cannot say which error it has.
 void learn_of_taken_error(Socket& socket) {
-  if (!socket.holders.may_be_shared() || socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
+  if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
+  if (!socket.holders.may_be_shared()) {
+    if (was_reset_before_dump(socket)) hold_error(socket, ECONNRESET);
+    return;
+  }
   const auto mark = find_mark(socket.descriptor, wire::mark_fields(wire::kTakingMark, wire::kTakenMark));
   if (!mark || mark->length != 1 || tcp_state(socket.descriptor) != TcpState::kClosed) return;
   const int taken = taken_error(socket);

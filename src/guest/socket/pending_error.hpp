@@ -3,9 +3,14 @@
 // of it has a copy, and the first to report it leaves a kToldMark. None of this needs a lock.
 #pragma once
 
+#include "protocol/channel/atomic.hpp"
+
 namespace nearwire::guest {
 
 struct Socket;
+
+// The process has once let go of its agent and its channels, as it must before a dump.
+[[gnu::visibility("hidden")]] inline constinit channel::Atomic<bool> may_have_been_dumped;
 
 void hold_error(Socket& socket, int error);
 // For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of
@@ -18,7 +23,7 @@ void leave_stand_in_error(const Socket& socket);
 long past_stand_in_error(const Socket& socket, long result);
 // Once the socket has changed hands, so that the next holder gets an error that a relative has taken.
 void learn_of_relatives_error(Socket& socket);
-// When the kernel has answered a read with 0, as it does once the error has been taken.
+// When the kernel has answered a read with 0, as it does once the error has been taken or lost in a dump.
 void learn_of_taken_error(Socket& socket);
 // 0 if there is none.
 int held_error(const Socket& socket);

@@ -4,6 +4,7 @@
 
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/progress.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -65,6 +66,11 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   if (socket.slot.load() != nullptr && (events & ~kWritable) != 0) {
     socket.kernel_news.set();
     events |= events_of_loss(socket, events);
+  }
+  if ((events & kWritable) != 0) {
+    socket.out.kernel_has_room.store_release(true);
+  } else if ((wanted & kWritable) != 0 && has_early_room(socket)) {
+    events |= kWritable;
   }
   if (is_buffered) events |= kReadable;
   if (held_error(socket) != 0) events |= POLLERR;

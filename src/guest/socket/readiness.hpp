@@ -20,7 +20,9 @@ inline bool kernel_tells_all(const Socket& socket) {
 
 // A hand-back shows an error or a hang-up for a moment, and leaves the socket as one that has changed hands.
 inline bool may_come_from_hand_back(const Socket& socket, uint32_t events) {
-  return (events & kAlwaysReported) != 0 && socket.slot.load() == nullptr && socket.holders.may_be_shared();
+  return (events & kAlwaysReported) != 0 &&
+         (socket.is(State::kHandingBack) ||
+          (socket.slot.load() == nullptr && socket.holders.may_be_shared()));
 }
 
 inline bool writes_to_ring(const Socket& socket) {
@@ -28,12 +30,19 @@ inline bool writes_to_ring(const Socket& socket) {
   return slot != nullptr && is_running(socket.outgoing(*slot));
 }
 
+// A running ring may be full, or its pool empty. So a write is sure to succeed only if the kernel has room
+// too.
+inline bool is_surely_writable(const Socket& socket) {
+  return writes_to_ring(socket) && socket.out.kernel_has_room.load();
+}
+
 // Whether the rings alone tell which of `wanted` hold.
 inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t wanted) {
   const channel::Ring& outgoing = socket.outgoing(slot);
   return socket.path == Path::kRing && is_running(socket.incoming(slot)) &&
          !socket.kernel_news.is_set_for_waits() &&
-         ((wanted & kWritable) != 0 ? is_running(outgoing) : !channel::Tail{outgoing.tail.load()}.sealed());
+         ((wanted & kWritable) != 0 ? is_running(outgoing) && socket.out.kernel_has_room.load()
+                                    : !channel::Tail{outgoing.tail.load()}.sealed());
 }
 
 inline uint32_t ring_events(Socket& socket, channel::Slot& slot) {

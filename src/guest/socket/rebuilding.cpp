@@ -80,6 +80,11 @@ KeptIntact::~KeptIntact() {
 void fail_visibly(int descriptor) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   sys(SYS_connect, descriptor, &nowhere, sizeof nowhere);
+  // What a BPF socket map has queued outlasts that, and would be read ahead of the error.
+  char bytes[512];
+  while ((poll_now(descriptor, POLLIN | POLLRDHUP) & (POLLIN | POLLRDHUP)) == POLLIN &&
+         sys(SYS_recvfrom, descriptor, bytes, sizeof bytes, MSG_DONTWAIT, nullptr, nullptr) > 0) {
+  }
   if ((poll_now(descriptor, 0) & POLLERR) != 0) sys(SYS_shutdown, descriptor, SHUT_RDWR);
 }
 
@@ -120,7 +125,7 @@ Rebuilding Rebuilding::ask(int descriptor) {
 }
 
 std::optional<uint32_t> Rebuilding::announce(HandBackPatience& patience) const {
-  const uint32_t number = static_cast<uint32_t>(__builtin_ia32_rdtsc()) | 1;
+  const uint32_t number = static_cast<uint32_t>(ticks_now()) | 1;
   if (!set_lasting_mark(descriptor_, wire::kWantedMark, number)) return wire::HandBack::kUnmarked;
   while (find_mark(descriptor_, wire::kIntactMark)) {
     if (!patience.nap()) return std::nullopt;

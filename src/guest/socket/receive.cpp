@@ -7,11 +7,15 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/pace.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/rerouting.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/socket/upkeep.hpp"
 
@@ -55,6 +59,7 @@ class Reception {
 
   long run() {
     while (step()) handle_agent_notices();
+    if (transfer_.done > 0 && !peek_) show_progress(socket_, transfer_.done);
     if (topped_up_ > 0) count_tcp_traffic(socket_, topped_up_, false);
     // The socket may have reset-on-close for the bytes just read, and the process may exit without another
     // call.
@@ -222,6 +227,8 @@ class Reception {
     socket_.in.was_empty = false;
     if (peek_) return result;
     count_ring_bytes_read(socket_, result);
+    if (result >= kBulkBytes) note_bulk_read(socket_, result, front::this_thread());
+    if (socket_.mapping->joins_two_kernels) socket_.read_at = rough_now();  // see arrival.hpp
     if (has_unread(incoming)) {
       socket_.read_at = rough_now();
     } else {
@@ -256,7 +263,7 @@ class Reception {
   // A short read tells an edge-triggered program that the queue is empty, so the read takes what the kernel
   // has too. It asks for no more than that, which leaves an error for the next call.
   long top_up() {
-    const size_t queued = queued_bytes(descriptor(), FIONREAD);
+    const size_t queued = waiting_in_kernel(descriptor());
     if ((queued > 0 || wait_all_) && is_at_urgent_mark()) return kNothingAtHand;
     if (queued == 0) return -EAGAIN;
     const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
@@ -305,7 +312,7 @@ class Reception {
     const auto has_news = [&] {
       const channel::Tail tail{ring.tail.load()};
       return tail.written() != seen_ || !tail.open() || ring.tcp_sent.load() != taken_ + 1 ||
-             socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
+             socket_.slot.load() != slot_ || socket_.kernel_news.is_set() || is_told_of_stall();
     };
     begin_waiting();
     for (Spinner spinner(&deadline_, 1); !has_news();) {
@@ -344,7 +351,7 @@ class Reception {
     if (transfer_.done > 0) {
       // A read of an empty queue would take an error that must stay where every holder and call finds it.
       const bool has_ended = ends_long_read(descriptor());
-      const bool is_empty = queued_bytes(descriptor(), FIONREAD) == 0;
+      const bool is_empty = waiting_in_kernel(descriptor()) == 0;
       if (is_at_urgent_mark()) return kNothingAtHand;
       if (is_empty) return has_ended ? kNothingAtHand : -EAGAIN;
     }
@@ -360,7 +367,7 @@ class Reception {
   }
 
   void note_kernels_answer(long result) {
-    if (result > 0 && !peek_) socket_.in.tcp.bytes += result;
+    if (result > 0 && !peek_) socket_.in.tcp.add(result);
     if (!socket_.is(State::kRing)) return;
     if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
       refresh_kernel_news();
@@ -443,6 +450,7 @@ long after_eager_wait(Socket& socket, int flags) {
 long receive(Socket& socket, Transfer& transfer) {
   begin_use(socket);
   keep_up_if_due(socket, socket.in.turn);
+  withdraw_used_advance(socket);
   const bool is_eager = eager && !socket.offering.was_awaited;
   if (is_eager) offer_eagerly(socket, transfer.flags);
   const long result = past_repeated_reset(socket, [&] { return Reception(socket, transfer).run(); });

@@ -17,24 +17,30 @@ inline void add_ring_bytes(Thread& thread, size_t count) {
   if (thread.tcp_bytes_at == nullptr) return add_to_shared_totals(thread, count);
   auto& own = *pointer<wire::Totals>(word(thread.tcp_bytes_at) - long{offsetof(wire::Totals, tcp_bytes)});
   own.ring_bytes.store_release(own.ring_bytes.load() + count);
+  own.ring_writes.store_release(own.ring_writes.load() + 1);
 }
 
-// Does nothing if the record is not mapped.
-inline void publish_count(uint32_t record, Atomic<uint64_t> wire::SocketRecord::*figure, uint64_t count) {
-  if (record < socket_records.count.load()) [[likely]]
-    (socket_records.first[record].*figure).store_release(count);
+inline bool is_mapped(uint32_t record) {
+  return record < socket_records.count.load();
 }
 
 // With the receiving turn.
 inline void count_ring_bytes_read(Socket& socket, size_t count) {
   ++socket.in.ring_calls;
-  publish_count(socket.in.record, &wire::SocketRecord::ring_received, socket.in.ring_bytes += count);
+  const uint64_t bytes = socket.in.ring_bytes += count;
+  if (const uint32_t index = socket.in.record; is_mapped(index)) [[likely]]
+    socket_records.first[index].ring_received.store_release(bytes);
 }
 
 // With the sending turn.
 inline void count_ring_bytes_written(Socket& socket, size_t count, Thread& thread) {
-  ++socket.out.ring_calls;
-  publish_count(socket.out.record, &wire::SocketRecord::ring_sent, socket.out.ring_bytes += count);
+  const uint32_t writes = ++socket.out.ring_calls;
+  const uint64_t bytes = socket.out.ring_bytes += count;
+  if (const uint32_t index = socket.out.record; is_mapped(index)) [[likely]] {
+    wire::SocketRecord& record = socket_records.first[index];
+    record.ring_writes.store_release(writes);
+    record.ring_sent.store_release(bytes);
+  }
   add_ring_bytes(thread, count);
 }
 

@@ -9,15 +9,14 @@
 #include <string_view>
 
 #include "guest/link/session.hpp"
+#include "guest/socket/buffer_size.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-constexpr int kSendBufferLocked = 1;  // in SO_BUF_LOCK
-
 // The last of the three numbers in net.ipv4.tcp_wmem, or its default.
-uint32_t greatest_automatic_buffer() {
+uint32_t read_greatest_buffer() {
   char text[48] = {};
   const GuestTakesNumbers taking;
   const long file = sys(SYS_open, "/proc/sys/net/ipv4/tcp_wmem", O_RDONLY | O_CLOEXEC);
@@ -28,35 +27,15 @@ uint32_t greatest_automatic_buffer() {
   return greatest;
 }
 
-// The kernel doubles the size that it is given. Without privileges it takes no more than net.core.wmem_max.
-void set_send_buffer(int descriptor, uint32_t size) {
-  if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size / 2))
-    set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size / 2);
-}
-
-// The most of that which this process can set. A spare socket tells, since a buffer that has been made
-// smaller cannot be made to grow back.
-uint32_t widest_buffer() {
-  static Atomic<uint32_t> widest;
-  if (widest.load() != 0) return widest.load();
-  const GuestTakesNumbers taking;
-  const auto spare = static_cast<int>(sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  uint32_t size = 0;
-  set_send_buffer(spare, greatest_automatic_buffer());
-  if (get_option(spare, SOL_SOCKET, SO_SNDBUF, size)) widest.store(size);
-  sys(SYS_close, spare);
-  return size;
-}
-
-// The kernel ends a connection whose window stays shut for TCP_USER_TIMEOUT, and a reader that has set
-// SO_RCVBUF opens none while it reads the ring (upkeep.cpp). So a short timeout gets a ring that a slow
-// reader can empty in that time. gRPC's 20 s get a whole one.
-uint32_t limit_for_user_timeout(int descriptor) {
-  constexpr uint64_t kMillisecondsForWholeRing = 20'000;
-  uint32_t timeout = 0;
-  if (!get_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) || timeout == 0) return kRingBytes;
-  const uint64_t share = uint64_t{kRingBytes} * timeout / kMillisecondsForWholeRing;
-  return static_cast<uint32_t>(std::clamp<uint64_t>(share, kRingBytes / 16, kRingBytes));
+// Opening that file costs several times what a spill does.
+uint32_t greatest_automatic_buffer() {
+  static constinit Atomic<uint32_t> greatest;
+  static constinit Atomic<int64_t> stale_at;
+  if (const int64_t now = rough_now(); now >= stale_at.load()) {
+    greatest.store(read_greatest_buffer());
+    stale_at.store(now + 10 * kSecond);
+  }
+  return greatest.load();
 }
 
 }  // namespace
@@ -65,18 +44,16 @@ uint32_t limit_for_user_timeout(int descriptor) {
 // reader's buffer takes more still, so the ring adds an eighth or so to what TCP would take.
 void load_ring_limit(Socket& socket) {
   constexpr uint32_t kLeastLimit = 1024;
-  int locks = 0;
-  uint32_t size = 0;
+  const bool is_locked = kSendBuffer.is_locked(socket.descriptor);
+  const uint32_t size = kSendBuffer.size(socket.descriptor);
   uint32_t unsent = 0;
-  get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
-  get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size);
   get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
-  uint32_t limit = (locks & kSendBufferLocked) != 0 ? size / 4 : kRingBytes;
+  uint32_t limit = is_locked ? size / 4 : kRingBytes;
   if (unsent != 0) limit = std::min(limit, unsent);
-  limit = std::min(limit, limit_for_user_timeout(socket.descriptor));
   socket.out.limit = std::clamp(limit, kLeastLimit, kRingBytes);
+  socket.out.kernel_has_room.store(false);
   socket.flow.wanted_buffer.store(0);
-  socket.flow.send_buffer = (locks & kSendBufferLocked) != 0 ? UINT32_MAX : size;
+  socket.flow.send_buffer = is_locked ? UINT32_MAX : size;
 }
 
 // The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
@@ -96,16 +73,8 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
   }
   const uint32_t greatest = greatest_automatic_buffer();
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
-  int locks = kSendBufferLocked;
-  uint32_t size = 0;
-  get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
-  get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size);
-  const bool is_automatic = (locks & kSendBufferLocked) == 0;
-  if (const uint32_t own = std::min(wanted, widest_buffer()); is_automatic && size < own) {
-    set_send_buffer(socket.descriptor, own);
-    set_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
-    size = own;
-  }
+  const bool is_automatic = !kSendBuffer.is_locked(socket.descriptor);
+  const uint32_t size = is_automatic ? kSendBuffer.grow_towards(socket.descriptor, wanted) : 0;
   flow.send_buffer = is_automatic && size + 1 < greatest ? size : UINT32_MAX;
   flow.wanted_buffer.store(flow.send_buffer < wanted ? wanted : 0);
   if (flow.send_buffer >= wanted) return;
@@ -114,12 +83,18 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
   post_news(socket, SocketNews::kUnsettled);
 }
 
-void ask_to_widen(const Socket& socket) {
-  if (!awaits_widening(socket) || !begin_session()) return;
-  send_to_agent(wire::Widen{.side = socket.side,
-                            .slot = socket.slot_index,
-                            .channel = socket.mapping->id,
-                            .bytes = socket.flow.wanted_buffer.load()});
+void ask_to_widen(Socket& socket) {
+  const auto ask = [&](uint32_t bytes, uint32_t receive_buffer) {
+    if (!socket.is(State::kRing) || bytes == 0 || !begin_session()) return;
+    send_to_agent(wire::Widen{.side = socket.side,
+                              .slot = socket.slot_index,
+                              .channel = socket.mapping->id,
+                              .bytes = bytes,
+                              .receive_buffer = receive_buffer});
+  };
+  ask(socket.flow.wanted_buffer.load(), 0);
+  const uint64_t change = socket.flow.wanted_receive_buffer.exchange(0);
+  ask(static_cast<uint32_t>(change), change >> 32);
 }
 
 void ask_for_more_room(Mapping& mapping, size_t lacking, size_t noted) {

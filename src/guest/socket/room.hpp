@@ -37,8 +37,8 @@ void widen_send_buffer(Socket& socket, size_t bytes);
 inline bool awaits_widening(const Socket& socket) {
   return socket.is(State::kRing) && socket.flow.wanted_buffer.load() != 0;
 }
-// Asks the agent if so. With process_lock, in place of the turn.
-void ask_to_widen(const Socket& socket);
+// Asks the agent if so, and for any change to the receive buffer. With process_lock, in place of the turn.
+void ask_to_widen(Socket& socket);
 
 // Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,
 // of which earlier calls were told of `noted`. Never waits.

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <span>
 
 #include "guest/socket/rebuilding.hpp"
 #include "guest/sys/marks.hpp"
@@ -23,9 +24,16 @@ struct PackedPage {
 };
 
 PackedPage* newest_page;
+constinit std::span<char> reserved;
+
+void* take_reserved(size_t size) {
+  const size_t whole = (size + kPage - 1) / kPage * kPage;
+  return whole <= reserved.size() ? std::exchange(reserved, reserved.subspan(whole)).data() : nullptr;
+}
 
 void* map_undumped(size_t size) {
   void* memory = map_private(size);
+  if (memory == nullptr) memory = take_reserved(size);
   // A core file has nothing of a kernel's queue either.
   if (memory != nullptr) sys(SYS_madvise, memory, size, MADV_DONTDUMP);
   return memory;
@@ -65,6 +73,18 @@ void SavedBytes::unmap() {
   if (--page->objects > 0) return;
   if (page == newest_page) newest_page = nullptr;
   sys(SYS_munmap, page, kPage);
+}
+
+bool SavedBytes::reserve(size_t objects, size_t bytes) {
+  const size_t size = bytes + objects * (sizeof(SavedBytes) + kPage);
+  auto* memory = static_cast<char*>(map_undumped(size));
+  if (memory != nullptr) reserved = {memory, size};
+  return memory != nullptr;
+}
+
+void SavedBytes::drop_reserve() {
+  if (!reserved.empty()) sys(SYS_munmap, reserved.data(), reserved.size());
+  reserved = {};
 }
 
 SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) {
@@ -182,7 +202,12 @@ void SavedBytes::publish(int descriptor, const HeldOptions& programs) {
 void SavedBytes::consume(size_t count, int descriptor) {
   if (count == 0) return;
   // Before the mark: if this holder is killed after that, no other will take reset-on-close off.
-  if (count == unread_) programs_options(descriptor).apply(descriptor);
+  if (count == unread_) {
+    programs_options(descriptor).apply(descriptor);
+    // Only a holder that died while it lent room (progress.hpp) can have left this raised.
+    if (int mark = 0; get_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, mark) && mark > 1)
+      set_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
   unread_ -= count;
   const auto kept = static_cast<int64_t>(unread_) + 1;
   remove_lasting_marks(descriptor, {wire::kUnreadMark.start + kept, wire::kUnreadMark.length - kept});

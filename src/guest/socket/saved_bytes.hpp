@@ -25,6 +25,10 @@ class SavedBytes {
   // Reads another holder's copy, for a process that has the right to trace it. Null if that fails.
   static SavedBytes* copy_from_holder(int descriptor);
   void unmap();
+  // With process_lock. Until `drop_reserve`, creating so many objects with so many bytes in all cannot fail.
+  // False if there is no memory.
+  static bool reserve(size_t objects, size_t bytes);
+  static void drop_reserve();
 
   // Keeps the other processes away from the saved bytes. It waits for one that reads them, or hands them
   // back. The caller holds the socket's receiving turn, which does the same for threads.

@@ -8,10 +8,14 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/pace.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/socket/upkeep.hpp"
@@ -23,6 +27,8 @@ namespace {
 constexpr uint32_t kLeastPiece = 4096;
 // See Transfer::goes_in_pieces.
 constexpr size_t kKernelsPiece = 64 << 10;
+// A non-blocking call that has sent this much waits for its reader no more.
+constexpr size_t kMostWithoutBlocking = 16 << 20;
 
 class Transmission {
  public:
@@ -84,7 +90,7 @@ class Transmission {
     slot_ = socket_.slot.load();
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
-    if (socket_.out.ring.open(socket_.out.tcp.bytes)) fill_ring();
+    if (socket_.out.ring.open(socket_.out.tcp.bytes) && confirm_sent(socket_)) fill_ring();
     if (transfer_.left() == 0) return Next::kReturn;
     if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
     widen_send_buffer(socket_, transfer_.left());
@@ -96,41 +102,85 @@ class Transmission {
            !transfer_.kernel_only;
   }
 
-  // How much the next record may have. It is 0 if the ring is as good as full.
-  [[nodiscard]] uint32_t record_size() const {
+  // How much the next record may have, after `reserved` bytes. It is 0 if the ring is as good as full.
+  [[nodiscard]] uint32_t record_size(uint32_t reserved) const {
     const uint32_t limit = socket_.out.limit;
-    const uint32_t room = limit - std::min(limit, socket_.out.ring.unread());
+    const uint32_t room = limit - std::min(limit, socket_.out.ring.unread() + reserved);
     const uint32_t most = std::min(limit, channel::kMaxRecordBytes);
-    const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), most));
+    const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left() - reserved, most));
     return wanted <= room ? wanted : room >= limit / 4 ? room : 0;
   }
 
-  void fill_ring() {
+  // A signal would end TCP's wait, and an event loop must get its turn back. TCP sends a file with no copy,
+  // so there a ring saves too little to spin for.
+  bool reader_makes_room() {
+    return !signal_is_held() && (may_block() || transfer_.done < kMostWithoutBlocking) &&
+           await_reader(socket_, !transfer_.goes_in_pieces, may_block());
+  }
+
+  // Records that are filled together, and then committed in order.
+  struct Batch {
+    channel::Writer::Draft drafts[Transfer::kMostRecords];
+    iovec records[Transfer::kMostRecords];
+    size_t count = 0;
+    uint32_t bytes = 0;
+  };
+
+  // False if the pool has no room for the first.
+  bool reserve(Batch& batch) {
     channel::Writer& ring = socket_.out.ring;
-    socket_.flow.burst_blocks = 0;
-    while (transfer_.left() > 0) {
-      uint32_t wanted = record_size();
-      if (wanted == 0) return;
+    while (batch.count < transfer_.records_at_once) {
+      uint32_t wanted = record_size(batch.bytes);
+      if (wanted == 0) break;
       channel::Writer::Draft draft = ring.reserve(wanted);
       while (!draft && wanted >= 2 * kLeastPiece - sizeof(channel::RecordHeader)) {
         wanted = (wanted - sizeof(channel::RecordHeader)) / 2;
         draft = ring.reserve(wanted);
       }
       pool_is_low_ = !draft || is_near_end_of_pool(*socket_.mapping->shared, draft.chunk);
-      if (!draft) return note_empty_pool(socket_, transfer_.left());
-      // Only at the last record, or this request would stand in the way of one that says what was lacking.
-      if (pool_is_low_ && wanted == transfer_.left()) ask_for_more_room(*socket_.mapping);
-      // If the source fails, the kernel is asked next, and gives the right error.
-      const long length = transfer_.move_in(socket_.out.turn, ring.bytes_of(draft), wanted);
+      if (!draft) return batch.count > 0;
+      batch.drafts[batch.count] = draft;
+      batch.records[batch.count++] = {ring.bytes_of(draft), wanted};
+      batch.bytes += wanted;
+    }
+    return true;
+  }
+
+  // False if the source has failed or ended, or the ring has closed. If the source fails, the kernel is asked
+  // next, and gives the right error.
+  bool fill_and_commit(Batch& batch) {
+    channel::Writer& ring = socket_.out.ring;
+    const long filled = transfer_.fill(socket_.out.turn, {batch.records, batch.count});
+    if (filled == 0) transfer_.size = transfer_.done;
+    if (filled > 0) stamp_write(socket_, ring.unread(), ticks_now());
+    long committed = 0;
+    bool is_open = true;
+    for (channel::Writer::Draft& draft : std::span(batch.drafts, batch.count)) {
+      const long length = std::min<long>(filled - committed, draft.length);
       if (length > 0) ring.trim(draft, length);
-      if (length > 0) stamp_write(socket_, ring.unread(), __builtin_ia32_rdtsc());
-      if (length <= 0 || !ring.commit(draft, socket_.out.tcp.bytes)) {
-        if (length == 0) transfer_.size = transfer_.done;
-        return ring.discard(draft);
-      }
-      transfer_.done += length;
-      notify_peer(socket_);
-      count_ring_bytes_written(socket_, length, front::this_thread());
+      is_open = is_open && length > 0 && ring.commit(draft, socket_.out.tcp.bytes);
+      if (is_open) committed += length;
+      if (!is_open) ring.discard(draft);
+    }
+    if (committed == 0) return false;
+    transfer_.done += committed;
+    notify_peer(socket_);
+    count_ring_bytes_written(socket_, committed, front::this_thread());
+    if (committed >= kBulkBytes) note_bulk(socket_, committed, front::this_thread());
+    return committed == filled;
+  }
+
+  void fill_ring() {
+    socket_.flow.burst_blocks = 0;
+    bool has_noted_pool = false;
+    while (transfer_.left() > 0) {
+      Batch batch;
+      if (!reserve(batch) && !std::exchange(has_noted_pool, true)) note_empty_pool(socket_, transfer_.left());
+      if (batch.count == 0 && reader_makes_room()) continue;
+      if (batch.count == 0) return;
+      // Only at the last record, or this request would stand in the way of one that says what was lacking.
+      if (pool_is_low_ && batch.bytes == transfer_.left()) ask_for_more_room(*socket_.mapping);
+      if (!fill_and_commit(batch)) return;
       stop_if_signalled();
     }
   }
@@ -163,6 +213,7 @@ class Transmission {
 
   void announce_tcp(size_t span) {
     span_ = span;
+    begin_write_beside_child(socket_, descriptor());
     ++socket_.out.tcp.calls;
     socket_.tcp_under_way += span;
     open_outgoing(socket_);
@@ -181,9 +232,12 @@ class Transmission {
   void end_kernel_call(long result) {
     TcpCount& tcp = socket_.out.tcp;
     --tcp.calls;
+    end_write_beside_child(socket_);
     socket_.tcp_under_way -= span_;
+    socket_.out.kernel_has_room.store_release(false);
+    socket_.flow.refused_at.store_release(result < static_cast<long>(span_) ? rough_now() : 0);
     if (result > 0) {
-      tcp.bytes += result;
+      tcp.add(result);
       transfer_.done += result;
       by_tcp_ += result;
     }
@@ -219,7 +273,8 @@ class Transmission {
       result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
       stop_if_signalled();
-      // A long sendfile lets other threads have the turn between its steps, as the kernel does.
+      // A long sendfile lets other threads have the turn between its steps, as the kernel does. It also
+      // goes back to the ring once its reader has caught up.
       if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 &&
           transfer_.lets_others_in)
         return Next::kLookAgain;
@@ -241,9 +296,16 @@ class Transmission {
     if (result < 0) fail(result);
   }
 
+  // Early room matters to a call that is timed, or short enough for its program to time.
+  [[nodiscard]] bool wants_early_room() const {
+    return socket_.is(State::kRing) &&
+           (socket_.options.send_timeout != Deadline::kNever || transfer_.size <= kRingBytes);
+  }
+
   // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's.
-  // That could be no TakingStep, so it is not for a shared socket.
+  // That could be no TakingStep, so it is not for a shared socket. Nor would it notice early room.
   bool shut_incoming_ring() {
+    if (wants_early_room()) return false;
     if (waited_ || has_shut_ring_ || transfer_.must_step_in_turn() || socket_.holders.may_be_shared() ||
         socket_.saved.load() != nullptr || has_unread_in_ring(socket_) || awaits_widening(socket_)) {
       return false;
@@ -263,13 +325,24 @@ class Transmission {
   bool wait_for_kernel() {
     failure_ = 0;
     if (shut_incoming_ring()) return true;
-    const bool is_new_piece = transfer_.goes_in_pieces && transfer_.done - timed_from_ >= kKernelsPiece;
-    if (!std::exchange(waited_, true) || is_new_piece) {
+    // The kernel makes another send, with the whole timeout, after each piece, and after one that has moved
+    // bytes before it timed out.
+    const bool is_new_send =
+        transfer_.goes_in_pieces &&
+        (has_timed_out_ ? transfer_.done > timed_out_at_ : transfer_.done - timed_from_ >= kKernelsPiece);
+    if (has_timed_out_) timed_out_at_ = transfer_.done;
+    if (!std::exchange(waited_, true) || is_new_send) {
       deadline_ = Deadline(socket_.options.send_timeout);
       timed_from_ = transfer_.done;
+      has_timed_out_ = false;
     }
+    if (has_timed_out_) return end_with(-EAGAIN);
     handle_agent_notices();
-    if (!await_kernel(descriptor(), POLLOUT, deadline_, awaits_widening(socket_))) return end_with(-EAGAIN);
+    // Each look takes whatever room there is, the one after the timeout too.
+    const bool looks = wants_early_room();
+    const int64_t longest = looks ? kLongWaitForRoom : awaits_widening(socket_) ? kSecond : Deadline::kNever;
+    has_timed_out_ = !await_kernel(descriptor(), POLLOUT, deadline_, longest);
+    if (has_timed_out_) return looks || transfer_.goes_in_pieces || end_with(-EAGAIN);
     return !signal_is_held() || end_with(interrupted(deadline_));
   }
 
@@ -280,11 +353,13 @@ class Transmission {
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   size_t timed_from_ = 0;          // what had been sent when `deadline_` began
+  size_t timed_out_at_ = 0;        // and when it last passed
   long failure_ = 0;
   bool pool_is_low_ = false;
   bool has_checked_control_ = false;
   bool has_shut_ring_ = false;  // the incoming one
   bool waited_ = false;         // `deadline_` runs
+  bool has_timed_out_ = false;
   Deadline deadline_{Deadline::kNever};
 };
 
@@ -305,7 +380,7 @@ bool needs_kernels_timer(const Socket& socket) {
   const channel::Ring& outgoing = socket.outgoing(*slot);
   int timeout = 0;
   return is_running(outgoing) && has_unread(outgoing) &&
-         rough_now() - rough_time_of(outgoing.stamp.load()) > kOverdue &&
+         rough_now() - rough_time_of(stamp_of(outgoing)) > kOverdue &&
          get_option(socket.descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) && timeout != 0;
 }
 

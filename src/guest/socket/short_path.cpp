@@ -6,6 +6,7 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/pace.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
@@ -132,17 +133,17 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
   Sending& out = socket.out;
   channel::Writer& ring = out.ring;
   const auto size = static_cast<uint32_t>(source.size());
+  const uint64_t now = ticks_now();
+  if (is_upkeep_due(socket, now) && keep_up_aside(socket, out.turn)) [[unlikely]]
+    return kSlowPath;
   // These are rarely in the cache, and each atomic below would wait for one of them in turn.
   __builtin_prefetch(&ring.ring(), 1);
   __builtin_prefetch(&socket.mapping->their_doorbell(), 1);
   __builtin_prefetch(ring.view().channel, 1);
   const channel::Tail tail{ring.ring().tail.load()};
   const uint32_t unread = ring.unread();
-  if (!out.tcp.known || out.tcp.calls != 0 || !ring.open(tail, out.tcp.bytes) ||
+  if (!out.tcp.is_confirmed || out.tcp.calls != 0 || !ring.open(tail, out.tcp.bytes) ||
       unread + size > out.limit / 2) [[unlikely]]
-    return kSlowPath;
-  const uint64_t now = __builtin_ia32_rdtsc();
-  if (is_upkeep_due(socket, now) && keep_up_aside(socket, out.turn)) [[unlikely]]
     return kSlowPath;
   if (unread != 0 && is_time_to_look_for_death(ring.ring(), rough_time_of(now))) [[unlikely]]
     return kSlowPath;
@@ -158,6 +159,8 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
   count_ring_bytes_written(socket, size, thread);  // last, so that no locked instruction waits for its lines
   if (is_near_end_of_pool(*ring.view().channel, draft.chunk)) [[unlikely]]
     ask_for_room_aside(*socket.mapping);
+  if (size >= kBulkBytes) [[unlikely]]
+    note_bulk(socket, size, thread);
   return size;
 }
 
@@ -179,7 +182,7 @@ template <typename Target>
 long receive_records(Socket& socket, Target& target, bool dont_wait) {
   Receiving& in = socket.in;
   channel::Reader& ring = in.ring;
-  if (is_upkeep_due(socket, __builtin_ia32_rdtsc()) && keep_up_aside(socket, in.turn)) [[unlikely]]
+  if (is_upkeep_due(socket, ticks_now()) && keep_up_aside(socket, in.turn)) [[unlikely]]
     return kSlowPath;
   const channel::Tail tail{ring.ring().tail.load()};
   if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes)) [[unlikely]]
@@ -206,6 +209,8 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
   if (channel::Tail{ring.ring().tail.load()}.sealed()) [[unlikely]]
     in.turn.leave_chore();
   count_ring_bytes_read(socket, count);
+  if (count >= kBulkBytes) [[unlikely]]
+    note_bulk_read(socket, count, front::this_thread());
   return count;
 }
 

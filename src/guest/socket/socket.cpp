@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
+#include "guest/socket/guard.hpp"
+#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -115,6 +117,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
 void advance(Socket& socket, Event event) {
   State next = successor(socket.state.load(), event);
   if (socket.barrier != wire::Reason::kNone) next = successor(next, Event::kBar);
+  keep_guard(socket, event, next);
   socket.state.store_release(next);
   // The next call is a slow one, and decides how many may then go direct.
   socket.direct_calls_left = 0;
@@ -126,7 +129,8 @@ void advance(Socket& socket, Event event) {
 
 void refresh_path(Socket& socket) {
   const bool knows_more = socket.error.load() != 0 || socket.doubt.load() != 0 || socket.has(Fact::kWasReset);
-  const Path path = knows_more ? Path::kSlow : path_in(socket.state.load());
+  const bool is_idle = is_idle_child.load() && socket.holders.spells_token != 0;
+  const Path path = knows_more || is_idle ? Path::kSlow : path_in(socket.state.load());
   // While an offer stands, nothing depends on how many calls the socket makes.
   const bool is_uncounted = socket.is(State::kOffered) && (!eager || socket.offering.was_awaited);
   if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path)

@@ -15,6 +15,7 @@
 #include "guest/socket/holders.hpp"
 #include "guest/socket/news.hpp"
 #include "guest/socket/pending_error.hpp"
+#include "guest/socket/prospects.hpp"
 #include "guest/socket/saved_bytes.hpp"
 #include "guest/socket/state.hpp"
 #include "guest/socket/turn.hpp"
@@ -26,9 +27,21 @@ namespace nearwire::guest {
 
 // One direction's share of the kernel's connection.
 struct TcpCount {
-  uint32_t bytes;  // taken or sent, modulo 2^32. The peer is told of it only if it is `known`
-  uint16_t calls;  // slow calls that are in the kernel. The ring stays shut until there is none
-  bool known;      // read from the kernel since the socket took its slot, and kept up since
+  void learn(uint64_t count) {
+    bytes = static_cast<uint32_t>(count);
+    known = true;
+    is_confirmed = false;
+  }
+  void forget() { known = is_confirmed = false; }
+  void add(size_t count) {
+    bytes += count;
+    is_confirmed = false;
+  }
+
+  uint32_t bytes;     // taken or sent, modulo 2^32. The peer is told of it only if it is `known`
+  uint16_t calls;     // slow calls that are in the kernel. The ring stays shut until there is none
+  bool known;         // read from the kernel since the socket took its slot, and kept up since
+  bool is_confirmed;  // since it last moved (rerouting.hpp). The ring stays shut until then
 };
 
 // Under the receiving turn.
@@ -53,6 +66,8 @@ struct alignas(64) Sending {
   uint32_t ring_calls;  // the records that held them
   uint32_t limit;       // the most that may be unread in the ring
   uint16_t slot_index;
+  // The kernel has called the socket writable since it was last written to. Any thread may set it.
+  Atomic<bool> kernel_has_room;
 };
 
 // See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.
@@ -67,12 +82,18 @@ struct Offering {
   int64_t retry_at;    // after a refusal
   uint64_t tcp_bytes;  // moved by slow calls since it last took a slot
   uint8_t refusals;
+  uint8_t refusal;   // the wire::Reason for the last of those
   uint8_t service;   // see payoff.hpp
   uint8_t level;     // the service's, when it was first offered
   uint16_t cost;     // the points that its rings must carry for that offer to pay, until they have
   bool has_tried;    // the slow call that is under way has tried to offer it
+  bool is_on_trial;  // or may be. See Levels::put_on_trial
   bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
   bool was_parted;   // a sealed channel took it off rings that it had used
+
+  bool found_no_bells;  // so a poll has taken it off its rings. See wait/poll.cpp
+  bool is_too_quiet;
+  Pace pace;
 };
 
 // What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other
@@ -105,6 +126,14 @@ enum class Fact : uint16_t {
   kHasProgramsLocks = 8192,  // or may have, which the close of any of its descriptors would drop
   kOwesSetHandBack = 16384,  // as kOwesHandBack, for another user of an epoll set that it is in
   kMayBeOnLoan = 32768,      // the guest has given up waiting for the agent, which may still hold it
+};
+
+// See process/identity.hpp. Changes under process_lock.
+struct SocketIdentity {
+  uint64_t cookie = 0;          // SO_COOKIE, as last read
+  uint32_t next = 0;            // in the index
+  uint32_t changed_at = 0;      // when it got its present descriptor
+  bool has_other_file = false;  // behind its descriptor, when the cookies were last read
 };
 
 struct alignas(64) Socket : File {
@@ -150,7 +179,10 @@ struct alignas(64) Socket : File {
   Flow flow;
   Offering offering;
   Holders holders;
+  SocketIdentity identity;
   sockaddr_in6 own_name;
+  bool is_surely_guarded;  // see guard.hpp. Under process_lock
+  Atomic<uint64_t> guard;  // not 0 while the kernel's hook guards it. The hook reads it here
 
   [[nodiscard]] uint32_t index() const { return in.record; }
   [[nodiscard]] bool is(State which) const { return state.load() == which; }

@@ -1,6 +1,7 @@
 #include "guest/socket/splice.hpp"
 
 #include <fcntl.h>
+#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -44,11 +45,18 @@ class FileSource final : public Transfer {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
     goes_in_pieces = true;
-    lets_others_in = *channel::single_threaded == 0;
+    records_at_once = kMostRecords;
+    lets_others_in = true;
   }
 
-  long move(unsigned char* ring_bytes, size_t count) override {
-    return read_file(ring_bytes, in_fast_phase(ring_bytes, start() + done, count));
+  long move(unsigned char* ring_bytes, size_t count) override { return read_file(ring_bytes, count); }
+
+  long fill(TurnLock& /*turn*/, std::span<const iovec> records) override {
+    const iovec& first = records[0];
+    const size_t count =
+        in_fast_phase(static_cast<unsigned char*>(first.iov_base), start() + done, first.iov_len);
+    if (records.size() == 1 || count < first.iov_len || start() < 0) return read_file(first.iov_base, count);
+    return sys(SYS_preadv2, file_.descriptor(), records.data(), records.size(), start() + done, 0, 0);
   }
 
   // sendfile cannot be told not to sleep, so a blocking socket then gets a copy. If the file fails, sendfile
@@ -122,7 +130,7 @@ class Pipe final : public Transfer {
     kernel_only = consumes = goes_in_pieces = true;
   }
 
-  long run() {
+  long run(void (*try_hand_back)(Socket&) = nullptr) {
     if (size == 0) return kPass;
     if (socket_.barrier == wire::Reason::kNone || !is_kernels_alone(socket_)) {
       if (!is_valid()) return kPass;
@@ -132,6 +140,8 @@ class Pipe final : public Transfer {
         begin_session();  // or the agent could not say why
       }
       if (const long result = is_kernels_alone(socket_) ? 0 : await(); result != 0) return result;
+      if (!receiving_ && poll_now(pipe_.descriptor(), POLLIN) == POLLHUP) return 0;
+      if (!receiving_ && would_wait_for_spare_room()) try_hand_back(socket_);
     }
     return receiving_ ? receive(socket_, *this) : send(socket_, *this);
   }
@@ -178,6 +188,16 @@ class Pipe final : public Transfer {
 
   [[nodiscard]] bool may_wait() const {
     return (splice_flags_ & SPLICE_F_NONBLOCK) == 0 && (mode_ & O_NONBLOCK) == 0;
+  }
+
+  // The steps stop at two thirds of the send buffer, where the kernel's own call would go on.
+  bool would_wait_for_spare_room() {
+    const int through = socket_.descriptor;
+    if (!has_buffered(socket_) || (sys(SYS_fcntl, through, F_GETFL) & O_NONBLOCK) != 0) return false;
+    uint32_t memory[SK_MEMINFO_WMEM_QUEUED + 1] = {};
+    get_option(through, SOL_SOCKET, SO_MEMINFO, memory);
+    return sure_room(through) == 0 ||
+           memory[SK_MEMINFO_WMEM_QUEUED] + size > memory[SK_MEMINFO_SNDBUF] / 3 * 2;
   }
 
   // Returns 0 once the pipe is ready, or the call's result.
@@ -238,11 +258,11 @@ long send_file(Socket& socket, const Call& call) {
   return source.finish() ? result : -EFAULT;
 }
 
-long splice_into_socket(Socket& socket, const Call& call) {
+long splice_into_socket(Socket& socket, const Call& call, void (*try_hand_back)(Socket&)) {
   if (call.arg[1] != 0 || call.arg[3] != 0) return kPass;
   return Pipe(socket, static_cast<int>(call.arg[2]), static_cast<int>(call.arg[0]), call.arg[4], call.arg[5],
               false)
-      .run();
+      .run(try_hand_back);
 }
 
 long splice_from_socket(Socket& socket, const Call& call) {

@@ -13,7 +13,7 @@ enum class State : uint8_t {
   kOffered,
   kPinned,
   kListening,
-  kRing,
+  kRing,  // from here on, the kernel's socket may lack some of the bytes
   kDraining,
   kSaved,
   kHandingBack,

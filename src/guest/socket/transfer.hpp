@@ -1,6 +1,10 @@
 // The program's side of one call that moves bytes: its buffers, or a file or a pipe.
 #pragma once
 
+#include <sys/uio.h>
+
+#include <span>
+
 #include "guest/socket/joining.hpp"
 #include "guest/socket/rebuilding.hpp"
 
@@ -10,6 +14,7 @@ class Transfer {
  public:
   // The kernel moves no more in one call.
   static constexpr size_t kMostBytes = 0x7ffff000;
+  static constexpr size_t kMostRecords = 8;
 
   struct KernelStep {
     Call call;
@@ -22,6 +27,10 @@ class Transfer {
   // The same for a ring, in the turn that the caller has.
   virtual long move_in(TurnLock& /*turn*/, unsigned char* ring_bytes, size_t count) {
     return move(ring_bytes, count);
+  }
+  // Fills records in order, of which there are at most `records_at_once`.
+  virtual long fill(TurnLock& turn, std::span<const iovec> records) {
+    return move_in(turn, static_cast<unsigned char*>(records[0].iov_base), records[0].iov_len);
   }
 
   // A call that goes on from `done` through the kernel's socket, for at most `limit` bytes. It is the
@@ -40,6 +49,7 @@ class Transfer {
   int flags = 0;        // MSG_*
   size_t size = 0;
   size_t done = 0;
+  size_t records_at_once = 1;         // up to kMostRecords
   bool kernel_only = false;           // the call has something that only the kernel can honour
   bool is_under_way = false;          // the program's call has waited, or has moved an earlier message
   bool has_control_messages = false;  // of a send
@@ -72,9 +82,9 @@ inline constexpr long kHandBackFirst = -520;
 inline constexpr int kRingSendFlags =
     MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_DONTROUTE | MSG_CONFIRM;
 
-// Before a record is committed behind `unread` bytes, with the sending turn. `now` is the time-stamp counter.
+// Before a record is committed behind `unread` bytes, with the sending turn. `now` is from `ticks_now`.
 inline void stamp_write(Socket& socket, uint32_t unread, uint64_t now) {
-  if (unread == 0) return socket.out.ring.ring().stamp.store_release(now);
+  if (unread == 0) return socket.out.ring.ring().stamp.store_release(to_counter(now));
   socket.written_at = rough_time_of(now);
 }
 
@@ -90,10 +100,11 @@ inline bool has_taken_fatal_error(int descriptor, long result) {
 
 // Waits for the kernel's socket, and may return early. False once the deadline has passed. The kernel looks
 // the number up again when it wakes, and would sleep on if another thread had closed it and opened another
-// file. A caller that `has_chores` is woken each second too.
-inline bool await_kernel(int descriptor, short events, Deadline& deadline, bool has_chores = false) {
+// file. It sleeps no longer than `longest`.
+inline bool await_kernel(int descriptor, short events, Deadline& deadline,
+                         int64_t longest = Deadline::kNever) {
   const int64_t whole = deadline.remaining();
-  const int64_t timeout = *channel::single_threaded != 0 && !has_chores ? whole : std::min(whole, kSecond);
+  const int64_t timeout = std::min({whole, longest, *channel::single_threaded != 0 ? whole : kSecond});
   return sleep_in_kernel(descriptor, events, timeout) || timeout < whole;
 }
 

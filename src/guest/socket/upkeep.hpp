@@ -1,13 +1,13 @@
 // Ring bytes pass the kernel's socket by. So nothing would ask it for an error, its buffers would not grow,
-// its window would stay shut, and it would take the connection for idle. A read or write on rings makes up
-// for that, if none has for kHearing.
+// and it would take the connection for idle. A read or write on rings makes up for that, if none has for
+// kHearing.
 #pragma once
 
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
 
-// `now` is the time-stamp counter.
+// `now` is from `ticks_now`.
 inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
   return !socket.kernel_news.was_upkept_lately(now);
 }
@@ -16,7 +16,7 @@ inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
 // the notices before it uses a ring.
 [[gnu::cold]] bool keep_up(Socket& socket, TurnLock& held);
 
-// The same if it is due, with no lock held. A read of a sealed ring looks after the window alone.
+// The same if it is due, with no lock held.
 void keep_up_if_due(Socket& socket, TurnLock& turn);
 
 }  // namespace nearwire::guest

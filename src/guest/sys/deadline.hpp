@@ -7,11 +7,18 @@
 
 namespace nearwire::guest {
 
-// Notes the time and the time-stamp counter together. Once in each program, before `time_since`.
+// Notes the kernel's time and the guest's together. Once in each program, before `time_since`.
 void start_clock();
-// At least this many nanoseconds have passed since the time-stamp counter read `ticks`. Once the program is a
-// few milliseconds old, this is right to two parts in a thousand and makes no system call.
+// At least this many nanoseconds have passed since `ticks_now` gave `ticks`. Once the program is a few
+// milliseconds old, this is right to two parts in a thousand, and makes about one system call a second. Time
+// from before a restore on another machine does not count.
 int64_t time_since(uint64_t ticks);
+
+// The entry notes the bare counter. A reading that lies ahead was another machine's.
+inline uint64_t start_of_direct_wait(const Thread& thread) {
+  const uint64_t began = from_counter(thread.direct_wait_began);
+  return began < ticks_now() + Clock::kSlack ? began : 0;
+}
 
 // The inverse of `rough_now`.
 constexpr uint64_t to_ticks(int64_t nanoseconds) {
@@ -23,7 +30,7 @@ class Deadline {
  public:
   static constexpr int64_t kNever = INT64_MAX;
 
-  // `start` is the time-stamp counter at the call's start, if it has been waiting already.
+  // `start` is `ticks_now` at the call's start, if it has been waiting already.
   explicit Deadline(int64_t timeout, uint64_t start = 0) : timeout_(timeout), start_(start) {}
 
   // Saturates at kNever.
@@ -43,7 +50,7 @@ class Deadline {
   int64_t remaining() {
     if (is_immediate() || is_never()) return timeout_;
     if (has_started()) return timeout_ - std::min(timeout_, time_since(start_));
-    front::this_thread().wait_began = start_ = __builtin_ia32_rdtsc();
+    front::this_thread().wait_began = start_ = ticks_now();
     return timeout_;
   }
 

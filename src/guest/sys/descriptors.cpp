@@ -74,6 +74,16 @@ long copy_below_soft_limit(int descriptor, rlim_t soft) {
   return -1;
 }
 
+long copy_out_of_the_way(int descriptor) {
+  attempts.fetch_add(1);
+  rlimit limits{};
+  if (sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) != 0) return -1;
+  const bool fits_above = limits.rlim_cur <= kUsualTop && limits.rlim_cur < limits.rlim_max;
+  const long copy =
+      fits_above && *channel::single_threaded != 0 ? copy_above_soft_limit(descriptor, limits) : -1;
+  return copy >= 0 ? copy : copy_below_soft_limit(descriptor, limits.rlim_cur);
+}
+
 }  // namespace
 
 int descriptor_limit() {
@@ -85,12 +95,7 @@ void raise_descriptor_limit(int descriptor) {
 }
 
 int private_copy(int descriptor) {
-  attempts.fetch_add(1);
-  rlimit limits{};
-  if (sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) != 0) return -1;
-  const bool fits_above = limits.rlim_cur <= kUsualTop && limits.rlim_cur < limits.rlim_max;
-  long result = fits_above && *channel::single_threaded != 0 ? copy_above_soft_limit(descriptor, limits) : -1;
-  if (result < 0) result = copy_below_soft_limit(descriptor, limits.rlim_cur);
+  const long result = copy_out_of_the_way(descriptor);
   if (result < 0) return -1;
   const int placed = static_cast<int>(result);
   if (!make_room_in_table(placed)) {
@@ -113,9 +118,11 @@ int make_private(long descriptor) {
 }
 
 void make_room_for_private(int open) {
-  if (highest_private >= 0 || *channel::single_threaded == 0) return;
-  int copy = private_copy(open);
-  close_private(copy);
+  static bool has_room;
+  if (has_room || highest_private >= 0 || *channel::single_threaded == 0) return;
+  const long copy = copy_out_of_the_way(open);
+  has_room = copy >= 0;
+  if (has_room) sys(SYS_close, copy);
 }
 
 void close_private(int& descriptor) {

@@ -95,7 +95,7 @@ class Rest {
 };
 
 int64_t left_of(int64_t timeout, const Thread& thread) {
-  return Deadline(timeout, std::max(thread.wait_began, thread.direct_wait_began)).remaining();
+  return Deadline(timeout, std::max(thread.wait_began, start_of_direct_wait(thread))).remaining();
 }
 
 long sleep_in(const Call& call) {

@@ -30,6 +30,13 @@ bool filter_allows_affinity();
 // Whether the signal came in by the call that `begin_delivery` asked for.
 bool is_delivering(const ucontext_t& context);
 
+// If the thread is about to make the epoll wait of a direct path again, leaves it the rest of its timeout.
+void shorten_direct_wait(ucontext_t& context);
+
+// For the signal of the kernel's hook. It sends the thread's call to the guest, or gives false if the thread
+// is at none.
+bool take_turned_back_call(ucontext_t& context);
+
 // For SIGSEGV. If a redirection or the entry has caused it, this changes where the thread goes on.
 bool mend_fault(const siginfo_t& info, ucontext_t& context);
 

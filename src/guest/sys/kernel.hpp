@@ -13,8 +13,10 @@
 #include <ctime>
 #include <type_traits>
 
+#include "guest/sys/clock.hpp"
 #include "guest/sys/front.hpp"
 #include "guest/sys/thread.hpp"
+#include "protocol/wire/backstop.h"
 
 namespace nearwire::guest {
 
@@ -44,7 +46,7 @@ inline long make(const Call& call) {
   register long fifth asm("r8") = call.arg[4];
   register long sixth asm("r9") = call.arg[5];
   long result = call.number;
-  asm volatile("syscall"
+  asm volatile("syscall; .quad " BACKSTOP_TEXT(BACKSTOP_MARK)
                : "+a"(result)
                : "D"(call.arg[0]), "S"(call.arg[1]), "d"(call.arg[2]), "r"(fourth), "r"(fifth), "r"(sixth)
                : "rcx", "r11", "memory");
@@ -136,19 +138,10 @@ inline int64_t exact_now() {
   return now.tv_sec * kSecond + now.tv_nsec;
 }
 
-constexpr int64_t rough_time_of(uint64_t ticks) {
-  return static_cast<int64_t>(ticks / 8 * 3);
-}
-
-// Nanoseconds if the time-stamp counter runs at 2.67 GHz, and within a factor of two on any server. It costs
-// no system call. For policy only, never for a timeout that the program asked for.
-inline int64_t rough_now() {
-  return rough_time_of(__builtin_ia32_rdtsc());
-}
-
+// nanosleep would drop the kernel's record of a call that the thread was roused from (resuming.hpp).
 inline void nap(int64_t nanoseconds) {
-  const timespec duration = to_timespec(nanoseconds);
-  sys(SYS_nanosleep, &duration, nullptr);
+  timespec duration = to_timespec(nanoseconds);
+  sys(SYS_ppoll, nullptr, 0, &duration, nullptr, 0);
 }
 
 }  // namespace nearwire::guest

@@ -1,5 +1,6 @@
 // The instructions that the guest's signal handler knows by their address (signals.cpp).
 #include "guest/sys/symbol.inc"
+#include "protocol/wire/backstop.h"
 
         .intel_syntax noprefix
         .section .text.hot, "ax", @progbits
@@ -97,9 +98,11 @@ symbol  nearwire_interruptible
         .cfi_offset rbp, -16
         mov     rbp, rsp
         .cfi_def_cfa_register rbp
+        push    rbx
+        .cfi_offset rbx, -24
         test    rdx, rdx
         cmovnz  rsp, rdx
-        mov     r11, rsi
+        mov     rbx, rsi
         mov     rax, [rdi]
         mov     rsi, [rdi + 16]
         mov     rdx, [rdi + 24]
@@ -107,11 +110,21 @@ symbol  nearwire_interruptible
         mov     r8, [rdi + 40]
         mov     r9, [rdi + 48]
         mov     rdi, [rdi + 8]
-1:      cmp     qword ptr [r11], 0
+1:      cmp     qword ptr [rbx], 0
         jne     3f
         syscall
-2:      leave
+2:      .quad   BACKSTOP_MARK
+        // The two stacks and the thread's record, which the caller would miss one by one. See warming.hpp.
+        .irp    offset, 0, 64, 128, 192
+        prefetcht0 [rbp + \offset]
+        prefetcht0 [rsp + \offset]
+        .endr
+        prefetcht0 [rbx]
+        prefetcht0 [rip + nearwire_turn_code]
+        mov     rbx, [rbp - 8]
+        leave
         .cfi_remember_state
+        .cfi_same_value rbx
         .cfi_def_cfa rsp, 8
         .cfi_same_value rbp
         ret
@@ -143,6 +156,19 @@ symbol  nearwire_call_on_stack
         ret
         .cfi_endproc
         .size nearwire_call_on_stack, . - nearwire_call_on_stack
+
+// void nearwire_resume_call(const greg_t* registers)
+// Goes to a `syscall`, which has no use for rcx. The registers that are still needed stay above rsp.
+symbol  nearwire_resume_call
+        mov     rsp, rdi
+.irp register, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax
+        pop     \register
+.endr
+        mov     rcx, [rsp + 16]         // rip
+        push    qword ptr [rsp + 24]
+        popfq
+        mov     rsp, [rsp + 8]
+        jmp     rcx
 
 // Unwinders know a signal frame by these exact bytes, provided that no frame description covers them or the
 // byte before.

@@ -7,6 +7,8 @@
 
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/lock.hpp"
+#include "guest/sys/resuming.hpp"
+#include "protocol/wire/rousing.hpp"
 
 namespace nearwire::guest {
 
@@ -44,6 +46,8 @@ struct SignalAction {
 Lock lock;  // guards changes to the rest
 bool taken_over;
 bool given_back;
+bool can_be_roused;
+long process_id;                     // once the kernel's hook can know the process as a guest
 SignalAction actions[kSignals + 1];  // as the program set them
 uint64_t handled;                    // the signals that have one of the program's handlers
 
@@ -53,6 +57,15 @@ bool is_handler(const void* handler) {
 
 bool reports_bad_memory(int signal) {
   return signal == SIGSEGV || signal == SIGBUS;
+}
+
+// Even where the program has no handler.
+bool needs_handler(int signal) {
+  return reports_bad_memory(signal) || (signal == wire::kRousingSignal && can_be_roused);
+}
+
+bool is_backstops(int signal) {
+  return signal == SIGBUS || signal == BACKSTOP_QUIET_SIGNAL;
 }
 
 bool can_be_handled(int signal) {
@@ -146,15 +159,22 @@ void install(int signal, const SignalAction& action) {
   if (is_handler(action.handler)) {
     installed.handler = reinterpret_cast<void*>(on_signal);
     installed.flags = (action.flags | SA_SIGINFO) & ~uint64_t{SA_RESETHAND};
-  } else if (reports_bad_memory(signal)) {
+  } else if (needs_handler(signal)) {
     installed = guests_action();
   }
+  if (is_backstops(signal) && is_handler(installed.handler)) installed.flags |= BACKSTOP_HANDLER_FLAGS;
+  if (signal == BACKSTOP_QUIET_SIGNAL && is_handler(installed.handler) && process_id == 0)
+    process_id = sys(SYS_getpid);
+  // A handler that ran within a rousing could not end the call.
+  if (signal == wire::kRousingSignal && can_be_roused)
+    installed.mask |=
+        ~(signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGSYS) | signal_bit(BACKSTOP_QUIET_SIGNAL));
   set_kernels_action(signal, installed);
 }
 
 // What looks like a fault may not repeat by itself: crash handlers send a fault's own siginfo again.
 void act_by_default(int signal, siginfo_t* info) {
-  if (reports_bad_memory(signal)) set_kernels_action(signal, {});
+  if (needs_handler(signal)) set_kernels_action(signal, {});
   queue_again(signal, info);
 }
 
@@ -178,6 +198,37 @@ bool is_overflow_in_guest(const Thread& thread, const siginfo_t& info, const uco
   const long distance = word(info.si_addr) - context.uc_mcontext.gregs[REG_RSP];
   return info.si_signo == SIGSEGV && thread.is_taken && thread.note.descriptor != Note::kNone &&
          distance > -kNear && distance < kNear;
+}
+
+// The guest's memory then describes the parent. It is shared with that, or else it lacks the channels.
+bool was_born_unseen() {
+  return process_id != 0 && !front::this_thread().in_vfork && sys(SYS_getpid) != process_id;
+}
+
+// For a call that has been turned back. The next program inherits the mask.
+void execute_unchanged(ucontext_t& context) {
+  greg_t* const registers = context.uc_mcontext.gregs;
+  set_signal_mask(context.uc_sigmask.__val[0]);
+  registers[REG_RAX] = sys(registers[REG_RAX], registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
+                           registers[REG_R10], registers[REG_R8]);
+  registers[REG_RIP] = registers[REG_RCX];
+}
+
+// The kernel's hook has sent it, unless a stack fault or a missing segment has. If another signal's handler
+// has come first, the thread is not at its call, and that is turned back once more.
+bool settles_backstops_signal(const siginfo_t& info, ucontext_t& context) {
+  constexpr greg_t kMissingSegment = 11;
+  constexpr greg_t kStackFault = 12;
+  if (info.si_code != SI_KERNEL || !is_backstops(info.si_signo)) return false;
+  const greg_t trap = context.uc_mcontext.gregs[REG_TRAPNO];
+  if (front::take_turned_back_call(context)) {
+    const auto call = static_cast<uint32_t>(context.uc_mcontext.gregs[REG_RAX]);
+    if ((call == SYS_execve || call == SYS_execveat) && was_born_unseen()) execute_unchanged(context);
+    return true;
+  }
+  if (info.si_signo == SIGBUS && (trap == kMissingSegment || trap == kStackFault)) return false;
+  if (!was_born_unseen()) unseen_change_handler(front::this_thread());
+  return true;
 }
 
 bool evicts(const siginfo_t& info, const Thread& thread) {
@@ -216,12 +267,17 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
 void on_signal(int signal, siginfo_t* info, void* raw_context) {
   auto& context = *static_cast<ucontext_t*>(raw_context);
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
+  if (settles_backstops_signal(*info, context)) return;
   const bool has_failed = caused_by_instruction(signal, *info) && !reports_lost_frame(*info, context);
   if (has_failed && fail_copy(next)) return;
   Thread& thread = front::this_thread();
   if (context.uc_stack.ss_size != 0) {
     thread.alternate_stack = word(context.uc_stack.ss_sp);
     thread.alternate_size = context.uc_stack.ss_size;
+  }
+  if (wire::rouses(*info)) {
+    rousing_handler(thread);
+    return resume_roused_call(*info, context);
   }
   if (evicts(*info, thread)) return be_evicted(thread, next);
   if (has_failed && signal == SIGSEGV && front::mend_fault(*info, context)) return;
@@ -258,7 +314,7 @@ void wrap_every_handler() {
     SignalAction action{};
     if (!can_be_handled(signal) || sys(SYS_rt_sigaction, signal, nullptr, &action, kMaskBytes) != 0) continue;
     actions[signal] = action;
-    if (is_handler(action.handler) || reports_bad_memory(signal)) adopt_action(signal, action);
+    if (is_handler(action.handler) || needs_handler(signal)) adopt_action(signal, action);
   }
 }
 
@@ -278,14 +334,37 @@ void take_over_signals() {
 
 void give_back_signals() {
   if (!taken_over) return;
+  // The child of a vfork must leave the table alone. But the kernel's hook must not turn back its exec.
+  if (front::this_thread().in_vfork)
+    return set_kernels_action(BACKSTOP_QUIET_SIGNAL, programs_action(BACKSTOP_QUIET_SIGNAL));
   const Locked locked(lock);
   given_back = true;
   restore_fault_signals(front::this_thread());
   front::this_thread().signals.queue.return_to_kernel();
   for (int signal = 1; signal <= kSignals; ++signal) {
-    if ((handled & signal_bit(signal)) != 0 || reports_bad_memory(signal))
+    if ((handled & signal_bit(signal)) != 0 || needs_handler(signal))
       set_kernels_action(signal, programs_action(signal));
   }
+  can_be_roused = false;
+}
+
+bool listen_for_rousing() {
+  if (can_be_roused || front::this_thread().in_vfork) return can_be_roused;
+  const Locked locked(lock);
+  can_be_roused = taken_over && !given_back;
+  if (can_be_roused) install(wire::kRousingSignal, actions[wire::kRousingSignal]);
+  return can_be_roused;
+}
+
+bool is_interruption_pending(uint64_t blocked, bool heeds_restart) {
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, kMaskBytes);
+  for (int signal = 1; signal <= kSignals; ++signal) {
+    if ((pending & handled & ~blocked & signal_bit(signal)) != 0 &&
+        !(heeds_restart && (actions[signal].flags & SA_RESTART) != 0))
+      return true;
+  }
+  return false;
 }
 
 void note_unseen_handler(Thread& thread) {
@@ -336,11 +415,11 @@ long wait_for_signal(const Call& call) {
                                                                                                : -EFAULT;
 }
 
-// exec keeps a signal ignored, but resets one that has a handler, as these two always have.
+// exec keeps a signal ignored, but resets one that has a handler, as these may have.
 long execute_with_programs_signals(const Call& call) {
   const auto for_ignored_faults = [](void (*apply)(int, const SignalAction&)) {
-    for (const int signal : {SIGSEGV, SIGBUS}) {
-      if (word(actions[signal].handler) == word(SIG_IGN) &&
+    for (const int signal : {SIGSEGV, SIGBUS, wire::kRousingSignal}) {
+      if (needs_handler(signal) && word(actions[signal].handler) == word(SIG_IGN) &&
           word(programs_action(signal).handler) == word(SIG_IGN))
         apply(signal, actions[signal]);
     }
@@ -357,6 +436,7 @@ long execute_with_programs_signals(const Call& call) {
 void forget_parents_signals(Thread& thread, bool are_cleared) {
   lock.forget_holder();
   thread.signals.queue.clear();
+  if (process_id != 0) process_id = given_back ? 0 : sys(SYS_getpid);
   if (are_cleared) wrap_every_handler();
 }
 

@@ -48,6 +48,15 @@ void give_back_signals();
 bool signals_taken_over();
 bool is_ignored(int signal);
 
+// From now on the agent's signal (protocol/wire/rousing.hpp) goes to `rousing_handler`. False if it cannot.
+bool listen_for_rousing();
+[[gnu::visibility("hidden")]] inline void (*rousing_handler)(Thread&);
+// For the signal by which the kernel's hook says that a descriptor has been copied or closed unseen.
+[[gnu::visibility("hidden")]] inline void (*unseen_change_handler)(Thread&);
+// Whether a pending signal outside `blocked` would end a call. With `heeds_restart`, SA_RESTART prevents
+// that.
+bool is_interruption_pending(uint64_t blocked, bool heeds_restart);
+
 // Stands in for rt_sigaction.
 long change_signal_action(const Call& call);
 

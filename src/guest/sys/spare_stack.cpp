@@ -6,8 +6,6 @@
 
 namespace nearwire::guest {
 
-extern "C" void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top);
-
 namespace {
 
 struct Visit {

@@ -3,6 +3,8 @@
 
 #include "guest/sys/kernel.hpp"
 
+extern "C" void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top);
+
 namespace nearwire::guest {
 
 // Room for the guest, the search for sites, and an exec's list of variables.

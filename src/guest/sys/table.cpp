@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 namespace nearwire::guest {
 
@@ -11,6 +12,10 @@ constinit DescriptorTable nearwire_descriptor_table{};
 namespace {
 
 constexpr uint32_t kLeastWords = 512;  // one page
+
+// These share the page of small variables. So a server that forks for each connection copies no page for
+// them.
+Atomic<uintptr_t> first_words[32];
 
 }  // namespace
 
@@ -35,6 +40,11 @@ bool make_room_in_table(int descriptor) {
   const auto old_size = static_cast<uint32_t>(table.size.load());
   if (descriptor < 0 || descriptor >= kMaxDescriptors) return false;
   if (static_cast<uint32_t>(descriptor) < old_size) return true;
+  if (table.words.load() == nullptr && static_cast<size_t>(descriptor) < std::size(first_words)) {
+    table.words.store(first_words);
+    table.size.store(std::size(first_words));
+    return true;
+  }
   const uint32_t size = std::max(std::bit_ceil(static_cast<uint32_t>(descriptor) + 1), kLeastWords);
   auto* words = static_cast<Atomic<uintptr_t>*>(map_private(size * sizeof(uintptr_t)));
   if (words == nullptr) return false;

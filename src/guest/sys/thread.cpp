@@ -15,8 +15,9 @@ namespace {
 
 constexpr size_t kRecordsInBlock = 32;
 
-// Most processes need only this one, and so map nothing.
-constinit Thread first_record{};
+// Most processes need only this one, and so map nothing. It begins the page of small variables
+// (front/layout.ld).
+alignas(4096) constinit Thread first_record{};
 Atomic<Thread*> newest;
 
 bool try_to_take(Thread& thread) {

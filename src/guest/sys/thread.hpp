@@ -72,6 +72,8 @@ struct VforkLoan {
   // The child puts it in process_lock, a set's lock and in each turn, by the very instruction that takes
   // them. It is 0 if other children have all the tags.
   uint8_t tag;
+  bool has_checked_identities;  // see process/identity.hpp for these two
+  uint32_t changes_before;
   ParentsLife parent;
 };
 
@@ -96,7 +98,7 @@ struct alignas(64) Thread {
   Thread* self;
   uint8_t* short_path_stack;  // `spare_stack`, or null if short reads and writes stay on the program's
   void* tcp_bytes_at;  // the 64-bit count of the bytes that it writes directly, if it has one to itself
-  uint64_t direct_wait_began;  // the time-stamp counter before its last direct epoll wait
+  uint64_t direct_wait_began;  // the bare counter before its last direct epoll wait
   Thread* older;               // in the list of all records, which only grows
 
   uint8_t* spare_stack;  // the top of the stack that the guest runs on. It stays with the record
@@ -105,15 +107,15 @@ struct alignas(64) Thread {
   size_t alternate_size;
   FaultSignals faults;
   const Call* volatile slow_call;  // the current one, if it can be evicted
-  uint64_t wait_began;      // the time-stamp counter as its slow call, or the timeout of any call, last began
-  int32_t id;               // the kernel's, or 0 for the process's first thread
-  volatile bool is_asleep;  // in `block`
-  volatile bool is_disturbed;     // by `Evicting`, whose signal has yet to arrive
-  const void* wait_mask;          // the signal mask that the current call asked for, if any
-  bool starting_child;            // between before_child and its counterpart, with something to undo
-  bool vfork_child_stands_aside;  // its calls go to the kernel untouched
-  bool has_mapped_stack;          // by its last call that changed a mapping
-  bool maps_for_generator;        // in the current one
+  uint64_t wait_began;             // `ticks_now` as its slow call, or the timeout of any call, last began
+  int32_t id;                      // the kernel's, or 0 for the process's first thread
+  volatile bool is_asleep;         // in `block`
+  volatile bool is_disturbed;      // by `Evicting`, whose signal has yet to arrive
+  const void* wait_mask;           // the signal mask that the current call asked for, if any
+  bool starting_child;             // between before_child and its counterpart, with something to undo
+  bool vfork_child_stands_aside;   // its calls go to the kernel untouched
+  bool has_mapped_stack;           // by its last call that changed a mapping
+  bool maps_for_generator;         // in the current one
   VforkLoan vfork_loan;
   int64_t looked_for_death_at;
   WaitState waits;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "guest/sys/stream_account.hpp"
+
 namespace nearwire::guest {
 
 // The rule for spinning: a thread spins only with CPU time that spinning has saved.
@@ -109,6 +111,7 @@ struct HeldBells {
   static constexpr uint32_t kMost = 14;
 
   bool is_event_loop;        // its last wait was an epoll_wait, so another should follow soon
+  uint8_t epochs_of_bulk;    // since its last wait. See socket/pace.cpp
   uint16_t count;            // of `mappings`
   uint16_t mappings[kMost];  // by index
   int64_t since;             // when the first of them was put off
@@ -149,6 +152,8 @@ class SeatAccount {
   // The thread sleeps for single rings, and has not yet tried seats often enough to rule them out.
   [[nodiscard]] bool is_promising() const { return ring_ != nullptr && failures_ < kMostFailures / 2; }
   [[nodiscard]] int64_t woke_at() const { return woke_at_; }
+  // A stream uses its seat though it may never sleep.
+  void note_use(int64_t now) { woke_at_ = now; }
 
  private:
   static constexpr int kStreak = 16;
@@ -174,17 +179,24 @@ class SeatAccount {
   int failures_ = 0;  // tries since it last sat for long
 };
 
-struct Resident;
+struct Thread;
 
 // A thread's part in its process's home. See link/home.hpp.
 struct HomeState {
+  static constexpr int16_t kNoSeat = -1;
+
   int64_t turn_began_at;
-  int64_t review_at;   // when to look at the agent's plan again
-  uint32_t lateness;   // rises with each late turn, and falls with each other one
-  uint32_t plan;       // the last that it has seen
-  Resident* resident;  // its entry among the threads that are placed, unless that has another owner by now
-  bool is_seated;      // as far as it knows. Another thread may have released it since its last review
-  uint32_t turns;      // since it last told the agent
+  int64_t review_at;     // when to look at the agent's plan again. It is 0 until the first turn
+  uint32_t lateness;     // rises with each late turn, and falls with each other one
+  uint32_t plan;         // the last that it has seen
+  int32_t placed_id;     // the thread's id while the guest has narrowed its affinity, and otherwise 0
+  uint32_t born_in;      // the household's stay during which `parent` started it
+  const Thread* parent;  // if it was started at home, until it has been placed or released
+  int16_t seat;          // while it is placed: a core, or kNoSeat if it is at the process's home
+  bool is_seated;        // as far as it knows. Another thread may have released it since its last review
+  bool has_company;      // other threads of its process use rings too, as of its last review
+  uint8_t wakings;       // of peers, since it last looked at the clock for them
+  uint32_t turns;        // since it last told the agent
 };
 
 struct WaitState {
@@ -197,10 +209,14 @@ struct WaitState {
   bool is_dislodging;   // the threads that accept on `dislodges_from`
   int accepts_on;
   int dislodges_from;
-  uint64_t last_sleep;  // in ticks of the time-stamp counter
+  int last_companion;  // one more than the descriptor, of which the next is known (link/companions.hpp)
+  bool has_common_companion;
+  uint64_t last_sleep;  // in ticks
   HeldBells held;
   HomeState home;
   SeatAccount seat;
+  StreamAccount stream;
+  Backoff sleeps_for_room;  // see socket/pace.hpp
 };
 
 }  // namespace nearwire::guest

@@ -11,10 +11,12 @@
 // A set with none of the guest's is on the direct path, unless it must hear of a channel's end: epoll_wait
 // goes straight to the kernel. Any other set is mixed. A wait on a mixed set takes the marks in its channels'
 // doorbells, puts the marked sockets' watches on the ready list in the order in which their bytes arrived,
-// and reports that list before the kernel's events. So its cost follows the channels and the ready
-// connections, and not the open ones.
+// and reports that list before the kernel's events. So its cost follows the ready connections, and not the
+// open ones.
 //
-//   watches.cpp     epoll_ctl, and how a watch changes state
+//   epoll_ctl.cpp   the program's changes to a set
+//   watches.cpp     how a watch changes state
+//   scanning.cpp    which doorbells a wait reads
 //   ready_list.cpp  from doorbells to events
 //   epoll_wait.cpp  the wait itself
 //   set_sleep.cpp   what a thread does to a set around a sleep

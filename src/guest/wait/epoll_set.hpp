@@ -5,6 +5,7 @@
 #include "guest/link/waking.hpp"
 #include "guest/sys/deadline.hpp"
 #include "guest/wait/epoll.hpp"
+#include "guest/wait/scan_account.hpp"
 #include "guest/wait/watch.hpp"
 
 namespace nearwire::guest {
@@ -26,7 +27,7 @@ struct ScannedWord {
 };
 
 struct alignas(64) EpollSet : File {
-  // A set with more channels hears of the rest by their bells alone, and asks the kernel in every wait.
+  // It hears any further channels by their bells. See scanning.hpp.
   static constexpr uint32_t kMostScanned = 32;
   static constexpr uint32_t kManyThreads = UINT32_MAX;
 
@@ -40,8 +41,8 @@ struct alignas(64) EpollSet : File {
   SetUsers* shared;          // * null until another process may hold it
   uint32_t turns;            // how often the program's set has been asked
   uint32_t batches;          // of the kernel's events
-  uint16_t scanned_count;    // *
-  uint16_t unscanned_count;  // *
+  uint16_t scanned_count;
+  uint16_t unscanned_count;
   uint32_t sleepers;         // threads asleep on it, in epoll_wait or in poll
   uint32_t sleepers_inside;  // those of them that sleep on the program's set itself
   int bells_apart;           // * a private set that holds the bells and the program's set, or -1
@@ -53,15 +54,18 @@ struct alignas(64) EpollSet : File {
   bool is_evicting;          // see set_bells.cpp
   bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
   bool has_one_shots;        // * or has had, as the guest's
-  uint16_t word_count;       // * of `words`
-  ScannedChannel scanned[kMostScanned];  // *
+  uint16_t word_count;       // of `words`
+  uint8_t most_words;        // of marks, that its sockets have reached in any channel
+  ScanAccount scans;
+  ScannedChannel scanned[kMostScanned];
 
   SlabPlace slab;
-  bool has_watched_connection;                        // so a channel may have been made for it
-  MappingSet mappings;                                // * every channel that it listens to
-  MappingSet unscanned;                               // * those of them that are not in `scanned`
-  uint32_t guests_watches;                            // how many
-  WatchIndex<&Watch::by_data, &Watch::data> by_data;  // every watch
+  bool has_watched_connection;  // so a channel may have been made for it
+  MappingSet mappings;          // * every channel that it listens to
+  MappingSet unscanned;         // those of them that are not in `scanned`
+  uint32_t guests_watches;      // how many
+  uint32_t suspects_removed;  // watches that have gone, of sockets that a hand-back may have shown as closed
+  WatchIndex<&Watch::by_data, &Watch::data> by_data;                    // every watch
   WatchIndex<&Watch::by_descriptor, &Watch::descriptor> by_descriptor;  // those with no target
 
   // This process's view of `shared`. See sharing.cpp.
@@ -77,7 +81,7 @@ struct alignas(64) EpollSet : File {
     int64_t has_company_until;  // another user was found, and is not looked for again before this
   } sharing;
 
-  ScannedWord words[kMostScanned * channel::kReadyWords];  // *
+  ScannedWord words[kMostScanned * channel::kReadyWords];
 };
 
 inline constexpr uint32_t kMaxEpollSets = 16384;
@@ -104,6 +108,8 @@ void have_kernel_raise_edge(Watch& watch);
 inline bool may_lag(const Watch& watch) {
   return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;
 }
+// A descriptor of the watch's file, or -1 if none is known.
+int current_descriptor(const Watch& watch);
 // Whether another registration with the watch's data is really in the set. It forgets those that are not.
 bool confirm_twin(Watch& watch);
 void note_other_thread(EpollSet& set, uint32_t thread);

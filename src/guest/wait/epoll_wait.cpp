@@ -55,7 +55,9 @@ class Wait {
     if (set_.sleepers > 0) hand_over(set_);
     // The spinner has settled by now, so these count towards the next spin.
     if (result > 0) thread_.waits.spin.count_events(result);
-    if (set_.scanned_count > 0) begin_turn(thread_, entered_at, oldest_at_, set_.scanned_at);
+    if (result > 0) set_.scans.count_events(result);
+    if (set_.scanned_count + set_.unscanned_count > 0)
+      begin_turn(thread_, entered_at, oldest_at_, set_.scanned_at);
     return result;
   }
 
@@ -63,22 +65,24 @@ class Wait {
   // Returns less than 0 only for an error.
   long await_news(Spinner& spinner) {
     const bool sleeps = !has_reportable(set_) && !deadline_.is_immediate() && !spin(spinner);
-    if (!sleeps && !deadline_.is_immediate() && !kernel_is_due(set_, __builtin_ia32_rdtsc())) return 0;
+    if (!sleeps && !deadline_.is_immediate() && !kernel_is_due(set_, ticks_now())) return 0;
     // Writers may hold their bells only while that is likely to save switches. It costs the sleeper a timer.
     WaitState& state = thread_.waits;
-    const bool promises = is_busy(state) && state.yields.is_in_credit() && set_.sleepers == 0;
+    const bool promises =
+        is_busy(state) && state.yields.is_in_credit() && set_.sleepers == 0 && set_.scanned_count > 0;
     const int apart = sleeps ? begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce) : -1;
     long result = 0;
     if (!sleeps || (!has_reportable(set_) && apart == set_.bells_apart)) {
       const int64_t whole = sleeps ? deadline_.remaining() : 0;
       const int64_t timeout = promises ? std::min(whole, kLongestHold) : whole;
-      const uint64_t asked_at = __builtin_ia32_rdtsc();
+      const uint64_t asked_at = ticks_now();
       result = kernel_.ask(timeout);
       if (sleeps) state.last_sleep = set_.kernel_asked_at - asked_at;
       if (sleeps && (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond)))
         deadline_.expire();
     }
     if (sleeps) end_sleep(set_, apart);
+    review_scanning(set_, sleeps && !is_busy(state));
     return result;
   }
 
@@ -89,7 +93,7 @@ class Wait {
     bool has_news = false;
     set_.lock.unlock();
     while (!has_news && spinner.again()) {
-      has_news = set_.has_news.load() || kernel_is_due(set_, __builtin_ia32_rdtsc()) ||
+      has_news = set_.has_news.load() || kernel_is_due(set_, ticks_now()) ||
                  std::ranges::any_of(std::span(set_.words, set_.word_count), is_marked);
     }
     set_.lock.lock();
@@ -99,7 +103,7 @@ class Wait {
   // The doorbells are looked at after the kernel was asked, and their news goes first. So no ring's bytes are
   // overtaken.
   long report() {
-    scan_doorbells(set_, __builtin_ia32_rdtsc());
+    scan_doorbells(set_, ticks_now());
     if (set_.first_ready != nullptr) oldest_at_ = set_.first_ready->ready_at;
     epoll_event* const array = kernel_.array();
     const uint32_t kernels = kernel_.count();
@@ -180,12 +184,13 @@ void leave_short_path(const Call& call, Thread& thread) {
   if (timeout < 0) return timeout;
   if (thread.owes_wakes) flush_wakes(thread);
   thread.waits.held.is_event_loop = true;
+  thread.waits.held.epochs_of_bulk = 0;
   if (set.shared != nullptr) {
     use_shared_set(set);
     if (set.sharing.ring_holder != 0) return wait_beside_others_rings(set, call, thread, timeout);
   }
   long count = 0;
-  const uint64_t now = __builtin_ia32_rdtsc();
+  const uint64_t now = ticks_now();
   {
     const Locked locked(set.lock);
     scan_doorbells(set, now);
@@ -207,7 +212,8 @@ long finish_direct_wait(const Call& call, long result, Thread& thread) {
   leave_short_path(call, thread);
   const int64_t timeout = timeout_of(call);
   if (result <= 0 || timeout < 0) return result;
-  const long finished = wait_with_kernel(call, thread, Deadline(timeout, thread.direct_wait_began), result);
+  const long finished =
+      wait_with_kernel(call, thread, Deadline(timeout, start_of_direct_wait(thread)), result);
   if (finished != kPass) return finished;
   auto* const events = pointer<epoll_event>(call.arg[1]);
   const auto is_bell = [](const epoll_event& event) { return Tag{event.data.u64}.is_ours(); };

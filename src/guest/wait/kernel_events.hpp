@@ -1,6 +1,9 @@
 // The kernel's part in one wait on a mixed set.
 #pragma once
 
+#include "guest/link/hang_up.hpp"
+#include "guest/link/spin.hpp"
+#include "guest/wait/cold_turn.hpp"
 #include "guest/wait/masked_sleep.hpp"
 #include "guest/wait/set_sleep.hpp"
 
@@ -33,7 +36,7 @@ class KernelEvents {
       if (received < 0 || !bells_filled_it_ || count_ > 0) break;
       restore_array(0);
     }
-    set_.kernel_asked_at = __builtin_ia32_rdtsc();
+    set_.kernel_asked_at = ticks_now();
     return result;
   }
 
@@ -43,18 +46,19 @@ class KernelEvents {
     ++set_.batches;
     written_ = received;
     uint32_t bells = 0;
-    MappingSet rung;  // heard last, since that may let go of the lock
+    RungBells rung;  // heard last, since that may let go of the lock
     for (epoll_event event : std::span(array(), received)) {
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
         if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
+        if (tag.index() == Tag::kHangUp) note_hang_up();
         ++bells;
-      } else if (!absorb(set_, event)) {
+      } else if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) {
         array()[count_++] = event;
       }
     }
     set_.kernel_is_due |= bells < received;
     bells_filled_it_ = was_cut_short_ && bells > 0;
-    if (set_.unscanned_count > 0) hear_bells(set_, rung);
+    if (set_.unscanned_count > 0) rung.hear(set_);
     if (set_.is_evicting) end_eviction_if_done(set_);
   }
 
@@ -70,7 +74,9 @@ class KernelEvents {
     TimeLimit exact(timeout);
     const long limit = call_.number == SYS_epoll_pwait2 ? word(exact.argument()) : to_milliseconds(timeout);
     const Call call = call_of(call_.number, epoll, into, room, limit, call_.arg[4], call_.arg[5]);
-    const long result = timeout == 0 ? make(call) : block_under_mask(call, thread_);
+    const long result = timeout == 0                                  ? make(call)
+                        : set_.scans.pays() && is_busy(thread_.waits) ? block_under_mask(call, thread_)
+                                                                      : block_for_long(set_, call, thread_);
     if (result != kRestart) return result;
     // A signal ends only a wait that has nothing to report.
     const long ready = sys(SYS_epoll_wait, epoll, into, room, 0);
@@ -100,6 +106,7 @@ class KernelEvents {
     const int epoll = set_.descriptor;
     saved_count_ = std::min<uint32_t>(room, std::size(saved_));
     if (!copy(saved_, array(), saved_count_ * sizeof(epoll_event))) saved_count_ = 0;
+    suspects_removed_ = set_.suspects_removed;
     if (unlocks) set_.lock.unlock();
     const long received = call_kernel(epoll, array(), room, timeout);
     if (unlocks) set_.lock.lock();
@@ -123,6 +130,8 @@ class KernelEvents {
   uint32_t count_ = 0;
   uint32_t written_ = 0;  // entries, by the kernel's last answer
   uint32_t saved_count_ = 0;
+  uint32_t suspects_removed_ =
+      0;  // the set's count when the kernel was asked. A direct call does not know it
   bool was_cut_short_ = false;
   bool bells_filled_it_ = false;
   epoll_event saved_[4];

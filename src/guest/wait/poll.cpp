@@ -3,7 +3,8 @@
 // A socket whose rings tell all is left out of the kernel's poll: the ear hears the kernel for it
 // (link/sleep.hpp). A thread then sleeps in the first of these ways that it can:
 //
-//   On the ring's futex, if it waits for that one socket.
+//   On the ring's futex, if it waits for that one socket, alone or beside companions that other threads
+//   poll too.
 //   On a borrowed BellSet, beside the other descriptors.
 //   On the kernel alone, with its sockets' incoming rings shut. Their next bytes then come over TCP. That
 //   costs more than plain TCP, so a thread that keeps having to do it takes its sockets off their rings for a
@@ -14,11 +15,13 @@
 
 #include <bit>
 #include <new>
+#include <optional>
 
 #include "guest/link/home.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/link/spin.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/masked_sleep.hpp"
@@ -78,6 +81,7 @@ class Poll {
       : list_(list), deadline_(deadline), signal_mask_(signal_mask), for_select_(for_select) {}
 
   long run() {
+    front::this_thread().waits.held.epochs_of_bulk = 0;
     Moves moves;
     for (Spinner spinner(&deadline_, list_.count);;) {
       handle_agent_notices();
@@ -136,7 +140,7 @@ class Poll {
     auto& socket = static_cast<Socket&>(*file);
     channel::Slot* slot = socket.slot.load();
     if (slot == nullptr) {
-      if (list_.count > 1 && socket.watches == nullptr) socket.offering.lane = lane();
+      if (list_.count > 1 && socket.watches == nullptr) socket.offering.lane = has_company() ? 0 : lane();
       return has_buffered(socket) ? kReadable : 0;
     }
     has_rings_ = true;
@@ -148,6 +152,26 @@ class Poll {
     }
     source = Source::kRings;
     return events;
+  }
+
+  // The index of the list's one socket, if the rest can be its companions.
+  std::optional<size_t> find_only_socket(Companions& companions) const {
+    std::optional<size_t> found;
+    if (signal_mask_ != nullptr) return {};
+    for (size_t index = 0; index < list_.count; ++index) {
+      if (list_.findings[index].source == Source::kNone) continue;
+      const PollList::Entry& entry = list_.entries[index];
+      const File* file = file_at(entry.descriptor);
+      if (file == nullptr && companions.add(entry.descriptor, entry.events)) continue;
+      if (file == nullptr || file->kind != Kind::kSocket || found) return {};
+      found = index;
+    }
+    return found && (companions.empty() || companions.are_common()) ? found : std::nullopt;
+  }
+
+  [[nodiscard]] bool has_company() const {
+    Companions companions;
+    return list_.count <= 1 + Companions::kMost && find_only_socket(companions) && !companions.empty();
   }
 
   // Counted down, as the lanes of epoll sets are counted up.
@@ -187,6 +211,7 @@ class Poll {
   // time that it had left. So a long poll spends its whole milliseconds in poll, and `timeout` is cut to
   // those.
   long poll_kernel(size_t count, int64_t& timeout) {
+    if (timeout == 0 && signal_mask_ == nullptr) return sys(SYS_poll, list_.asked, count, 0);
     Thread& thread = front::this_thread();
     if (timeout >= kLongWait && timeout != Deadline::kNever && list_.is_plain_poll) {
       timeout = std::min<int64_t>(timeout / kMillisecond, INT32_MAX) * kMillisecond;
@@ -270,8 +295,11 @@ class Poll {
     thread.waits.held.is_event_loop = false;
     if (deadline_.remaining() == 0) return deadline_.expire(), ask_kernel(0, nullptr);
     if (!std::exchange(has_checked_news_, true) && drop_stale_news()) return 0;
-    if (list_.count == 1 && list_.findings[0].source == Source::kRings && signal_mask_ == nullptr)
-      return sleep_on_futex();
+    Companions companions;
+    const std::optional<size_t> own =
+        has_rings_ && !std::exchange(was_dismissed_, false) ? find_only_socket(companions) : std::nullopt;
+    if (own && list_.findings[*own].source == Source::kRings && companions.identify())
+      return sleep_on_futex(*own, companions);
     const bool wants_bells = has_ring_sockets() && !does_without_bells_;
     BellSet* bells = wants_bells ? BellSet::take(lane()) : nullptr;
     uint8_t& deaf_sleeps = thread.waits.deaf_sleeps;
@@ -280,7 +308,7 @@ class Poll {
     is_deaf_ = bells == nullptr;
     const bool may_idle = bells != nullptr && BellSet::are_scarce();
     if (may_idle && idle_at_ == 0) idle_at_ = rough_now() + kIdle;
-    const uint64_t entered_at = __builtin_ia32_rdtsc();
+    const uint64_t entered_at = ticks_now();
     long result = 0;
     if (tell_files(bells)) {
       const bool is_ready = survey_once() > 0;
@@ -289,7 +317,7 @@ class Poll {
     }
     untell_files();
     is_deaf_ = false;
-    const uint64_t now = __builtin_ia32_rdtsc();
+    const uint64_t now = ticks_now();
     thread.waits.last_sleep = now - entered_at;
     if (bells == nullptr) return result;
     bells->give_back();
@@ -324,23 +352,28 @@ class Poll {
       Socket* socket = socket_at(entry.descriptor);
       if (socket == nullptr || !socket->is(State::kRing)) continue;
       socket->offering.not_before = rough_now() + kStayOnTcp;
+      socket->offering.found_no_bells = true;
       end_rings(*socket);
     }
   }
 
-  long sleep_on_futex() {
-    Socket* socket = keep_open(0);
+  long sleep_on_futex(size_t own, const Companions& companions) {
+    Socket* socket = keep_open(own);
     const OnExit released([this] { untell_files(); });
     channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
     if (slot == nullptr) return 0;
     has_slept_ = true;
-    const uint32_t wanted = list_.entries[0].events;
+    const uint32_t wanted = list_.entries[own].events;
     const auto is_over = [&] {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
-             socket->slot.load() != slot;
+             socket->slot.load() != slot || is_told_of_stall();
     };
-    sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, socket->descriptor,
-                  deadline_, is_over);
+    {
+      RingSleep sleep(*socket->mapping, socket->incoming(*slot), socket->kernel_news, socket->descriptor,
+                      companions.empty() ? nullptr : &companions);
+      sleep.until(deadline_, is_over);
+      was_dismissed_ = sleep.is_dismissed();
+    }
     const long ready = survey_once() > 0 && for_kernel_ == 0 ? 1
                        : for_kernel_ > 0                     ? ask_kernel(0, nullptr)
                                                              : 0;
@@ -353,7 +386,7 @@ class Poll {
       const Socket* socket = (entry.events & kReadable) != 0 ? socket_at(entry.descriptor) : nullptr;
       channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
       if (slot != nullptr && channel::has_unread(socket->incoming(*slot)))
-        oldest = std::min(oldest, socket->incoming(*slot).stamp.load());
+        oldest = std::min(oldest, stamp_of(socket->incoming(*slot)));
     }
     return oldest;
   }
@@ -424,6 +457,7 @@ class Poll {
   bool has_slept_ = false;
   bool has_asked_ = false;           // the kernel, since it began to spin
   bool has_checked_news_ = false;    // for being stale, in this call
+  bool was_dismissed_ = false;       // from its company, so it takes its next sleep alone
   bool is_deaf_ = false;             // it is about to sleep on the kernel alone
   bool does_without_bells_ = false;  // for the rest of the call
   size_t for_kernel_ = 0;            // how many entries the kernel must be asked about

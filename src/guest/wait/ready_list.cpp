@@ -1,5 +1,10 @@
 #include "guest/wait/ready_list.hpp"
 
+#include <climits>
+
+#include "guest/socket/progress.hpp"
+#include "guest/socket/warming.hpp"
+
 namespace nearwire::guest {
 namespace {
 
@@ -12,15 +17,25 @@ void move_to_back(Watch& watch, uint64_t ready_at) {
   append(watch, ready_at);
 }
 
-// Lists the watch if bytes have come since it last had any. True if it did.
+// A mark with no bytes may be a slow reader's. True if it has listed the watch.
+[[gnu::cold, gnu::noinline]] bool note_room(Watch& watch) {
+  if (!has_early_room(static_cast<const Socket&>(*watch.target))) return false;
+  watch.has_edge = true;
+  watch.heard = 0;
+  list(watch);
+  return true;
+}
+
+// Lists the watch if bytes have come since it last had any, or room has. True if it did.
 //
 // The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
 // little. A watch that is still listed for bytes that have since been read takes its new place.
 bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
   const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
-  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0) return false;
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
+    return (watch.events & kWritable) != 0 && note_room(watch);
   watch.has_edge = true;
-  const uint64_t stamp = incoming.stamp.load();
+  const uint64_t stamp = stamp_of(incoming);
   if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
   move_to_back(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
   return true;
@@ -110,7 +125,7 @@ uint32_t events_of_inner_set(Watch& watch) {
 // program usually changes it soon.
 void review_muting(Watch& watch, const Socket& socket) {
   watch.has_edge = true;
-  watch.is_muted = may_lag(watch) && writes_to_ring(socket);
+  watch.is_muted = may_lag(watch) && is_surely_writable(socket);
   if (!watch.is_muted) align_kernel(watch);
 }
 
@@ -145,7 +160,8 @@ uint32_t events_of(Watch& watch) {
       [[unlikely]]
     return work_out_events(watch);
   if ((watch.events & kWritable) != 0) {
-    if (!is_running(socket.out.ring.ring())) return work_out_events(watch);
+    if (!is_running(socket.out.ring.ring()) || !socket.out.kernel_has_room.load())
+      return work_out_events(watch);
     events |= kWritable;
   }
   const bool has_news =
@@ -181,32 +197,55 @@ bool claims(Watch& watch, uint32_t events) {
   return is_origin(watch, events) || (watch.has_twin && !confirm_twin(watch) && is_origin(watch, events));
 }
 
-// A watch may have become the kernel's since the kernel gave this event, at the end of a hand-back. Brings
-// the event up to date then, and returns true if nothing is left of it.
-[[gnu::cold, gnu::noinline]] bool is_outdated(EpollSet& set, epoll_event& event) {
-  const Watch* watch = set.by_data.chain_of(event.data.u64);
-  while (watch != nullptr && watch->data != event.data.u64) watch = watch->by_data.next;
-  if (watch == nullptr || watch->is_guests || watch->has_twin || (watch->events & EPOLLONESHOT) != 0 ||
-      watch->target == nullptr || watch->target->kind != File::Kind::kSocket || has_changed_elsewhere(set) ||
-      !may_come_from_hand_back(static_cast<Socket&>(*watch->target), event.events))
-    return false;
-  const uint32_t now = poll_now(watch->target->descriptor, watch->events & kEventBits);
-  if (watch->target->descriptor >= 0 && (now & (kAlwaysReported | POLLNVAL)) == 0) event.events = now;
-  return event.events == 0;
+// For an error or a hang-up that no watch of the guest's has claimed. A hand-back may have caused it, and be
+// over by now. Its watch may have become the kernel's, have gone, or be one of several with this data. So
+// each of those is asked again, and the event stands if it could be true of any. Otherwise this brings it up
+// to date, and returns true if nothing is left of it.
+[[gnu::cold, gnu::noinline]] bool is_outdated(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
+  const auto each_with_data = [&](auto visit) {
+    for (Watch* watch = set.by_data.chain_of(event.data.u64); watch != nullptr; watch = watch->by_data.next) {
+      if (watch->data == event.data.u64) visit(*watch);
+    }
+  };
+  const auto is_suspect = [&](const Watch& watch) {
+    return watch.target != nullptr && watch.target->kind == File::Kind::kSocket &&
+           may_come_from_hand_back(static_cast<const Socket&>(*watch.target), event.events);
+  };
+  bool has_suspect = has_lost_suspect;
+  each_with_data([&](const Watch& watch) { has_suspect |= is_suspect(watch); });
+  if (!has_suspect || has_changed_elsewhere(set)) return false;
+  bool stands = false;
+  uint32_t rest = 0;
+  each_with_data([&](const Watch& watch) {
+    stands |= (watch.events & EPOLLONESHOT) != 0;  // it may have spent its shot
+    if (watch.is_guests && is_suspect(watch)) return;
+    const int descriptor = current_descriptor(watch);
+    const uint32_t now = descriptor >= 0 ? poll_now(descriptor, watch.events & kEventBits) : POLLNVAL;
+    stands |= (now & (kAlwaysReported | POLLNVAL)) != 0;
+    if (is_suspect(watch)) rest |= now;
+  });
+  if (stands) return false;
+  each_with_data([&](Watch& watch) {
+    if (watch.is_guests && is_suspect(watch)) watch.has_edge = true, list(watch);
+  });
+  event.events = rest;
+  return rest == 0;
 }
 
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
+  using channel::Doorbell;
   Marked batch[16];
   Marked* end = batch;
   for (const ScannedWord word : words) {
     if (word.marks->load() == 0) continue;
     const Mapping& mapping = *word.mapping;
-    const size_t first = (word.marks - mapping.doorbell().ready) * 64;
+    const size_t first =
+        (reinterpret_cast<uintptr_t>(word.marks) % sizeof(Doorbell) - offsetof(Doorbell, ready)) * CHAR_BIT;
     for (uint64_t marks = word.marks->exchange(0); marks != 0; marks &= marks - 1) {
       const size_t slot = first + __builtin_ctzll(marks);
-      *end = {mapping.sockets[slot].load(), &mapping.shared->slots[slot], &mapping};
+      *end = {mapping.sockets.at(slot), &mapping.shared->slots[slot], &mapping};
       if (end->socket == nullptr) continue;
       __builtin_prefetch(end->slot);
       __builtin_prefetch(end->socket);
@@ -217,7 +256,10 @@ bool claims(Watch& watch, uint32_t events) {
   list_marked(set, {batch, end}, now);
 }
 
-void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
+[[gnu::hot]] void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
+  if (const uint64_t marks = mapping.doorbell().ready[0].load()) {
+    if (const Socket* first = mapping.sockets.at(__builtin_ctzll(marks))) warm_socket(*first);
+  }
   ScannedWord words[channel::kReadyWords];
   for (uint32_t index = 0; index < channel::kReadyWords; ++index)
     words[index] = {&mapping.doorbell().ready[index], &mapping};
@@ -272,13 +314,13 @@ void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
   return false;
 }
 
-bool absorb(EpollSet& set, epoll_event& event) {
+[[gnu::hot]] bool absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
   Watch* found = set.by_data.chain_of(event.data.u64);
   for (; found != nullptr && found->is_guests; found = found->by_data.next) {
     if (found->data == event.data.u64 && claims(*found, event.events)) break;
   }
   if (found == nullptr || !found->is_guests)
-    return (event.events & kAlwaysReported) != 0 && is_outdated(set, event);
+    return (event.events & kAlwaysReported) != 0 && is_outdated(set, event, has_lost_suspect);
   Watch& watch = *found;
   if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return true;
   const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);

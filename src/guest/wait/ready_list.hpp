@@ -65,8 +65,9 @@ inline bool has_reportable(EpollSet& set) {
 }
 
 // Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch. Also
-// takes or corrects one that a hand-back has caused.
-bool absorb(EpollSet& set, epoll_event& event);
+// takes or corrects one that a hand-back has caused. `has_lost_suspect` says that the watch of such a socket
+// has gone since the kernel was asked.
+bool absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect);
 
 // With the file's watches_lock, and no set's.
 

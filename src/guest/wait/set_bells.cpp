@@ -9,18 +9,17 @@
 // A thread may already be asleep where it would miss them: on the direct path when the set becomes mixed, or
 // in the program's set when they move apart. It is evicted by a level-triggered bell, which the last such
 // thread takes out again.
+#include "guest/link/hang_up.hpp"
 #include "guest/link/session.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/standard_numbers.hpp"
-#include "guest/wait/ready_list.hpp"
+#include "guest/wait/scanning.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 constexpr uint32_t kEdge = EPOLLIN | EPOLLET;
-
-MappingSet have_first_set;  // see Asker
 
 int home_of_bells(const EpollSet& set) {
   return set.bells_apart >= 0 ? set.bells_apart : set.descriptor;
@@ -44,54 +43,15 @@ void evict_sleepers(EpollSet& set) {
 bool move_bells_apart(EpollSet& set) {
   int apart = make_private(open_own(SYS_epoll_create1, EPOLL_CLOEXEC));
   bool is_made = apart >= 0 && register_tagged(apart, set.descriptor, EPOLLIN, Tag::kInnerSet);
-  set.mappings.for_each([&](Mapping& mapping) {
-    is_made = is_made && register_tagged(apart, mapping.bell, kEdge, index_of(mapping));
-  });
+  set.mappings.for_each([&](Mapping& mapping) { is_made = is_made && register_bell(apart, mapping); });
   if (!is_made) return close_private(apart), false;
   set.bells_apart = apart;
   take_bells_out_of_programs_set(set);
   return true;
 }
 
-void list_words(EpollSet& set) {
-  uint16_t count = 0;
-  for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count)) {
-    for (Atomic<uint64_t>& marks : std::span(scanned.doorbell->ready, scanned.words))
-      set.words[count++] = {&marks, &mappings[scanned.mapping]};
-  }
-  set.word_count = count;
-}
-
-void scan_channel(EpollSet& set, Mapping& mapping, uint8_t words) {
-  const uint32_t index = index_of(mapping);
-  const Asker asker = have_first_set.add(index) ? Asker::kFirstSet : Asker::kOther;
-  set.scanned[set.scanned_count] = {&mapping.doorbell(), words, asker, static_cast<uint16_t>(index)};
-  ++set.scanned_count;
-  list_words(set);
-}
-
-void drop_channel(EpollSet& set, uint32_t index) {
-  set.mappings.remove(index);
-  if (set.unscanned.has(index)) {
-    set.unscanned.remove(index);
-    --set.unscanned_count;
-    return;
-  }
-  ScannedChannel* found = std::find_if(set.scanned, set.scanned + set.scanned_count,
-                                       [index](const ScannedChannel& each) { return each.mapping == index; });
-  if (found->asker == Asker::kFirstSet) have_first_set.remove(index);
-  *found = set.scanned[--set.scanned_count];
-  list_words(set);
-  set.unscanned.for_each([&](Mapping& mapping) {
-    if (set.scanned_count == EpollSet::kMostScanned) return;
-    set.unscanned.remove(index_of(mapping));
-    --set.unscanned_count;
-    scan_channel(set, mapping, channel::kReadyWords);
-  });
-}
-
 void stop_hearing(EpollSet& set, const Mapping& mapping) {
-  remove_bell(home_of_bells(set), mapping.bell);
+  unregister_bell(home_of_bells(set), mapping);
   drop_channel(set, index_of(mapping));
 }
 
@@ -99,15 +59,8 @@ void stop_hearing(EpollSet& set, const Mapping& mapping) {
 bool add_channel(EpollSet& set, Mapping& mapping) {
   const uint32_t index = index_of(mapping);
   if (set.mappings.has(index)) return true;
-  if (!live_mappings.has(index) || !register_tagged(home_of_bells(set), mapping.bell, kEdge, index))
-    return false;
-  set.mappings.add(index);
-  if (set.scanned_count < EpollSet::kMostScanned) {
-    scan_channel(set, mapping, 1);
-  } else {
-    set.unscanned.add(index);
-    ++set.unscanned_count;
-  }
+  if (!live_mappings.has(index) || !register_bell(home_of_bells(set), mapping)) return false;
+  enter_channel(set, mapping);
   return true;
 }
 
@@ -157,18 +110,8 @@ void drop_bells(EpollSet& set, bool touch_kernel) {
 }  // namespace
 
 void take_bells_out_of_programs_set(EpollSet& set) {
-  set.mappings.for_each([&](Mapping& mapping) { remove_bell(set.descriptor, mapping.bell); });
+  set.mappings.for_each([&](Mapping& mapping) { unregister_bell(set.descriptor, mapping); });
   remove_bell(set.descriptor, process_bell());
-}
-
-void scan_slot(EpollSet& set, const Mapping& mapping, uint32_t slot) {
-  const auto words = static_cast<uint8_t>(slot / 64 + 1);
-  for (ScannedChannel& scanned : std::span(set.scanned, words > 1 ? set.scanned_count : 0)) {
-    if (scanned.mapping != index_of(mapping) || scanned.words >= words) continue;
-    scanned.words = words;
-    list_words(set);
-    wake_a_sleeper(set);  // which has not seen a mark that is there already
-  }
 }
 
 void wake_a_sleeper(EpollSet& set) {

@@ -2,6 +2,8 @@
 
 #include "guest/wait/sharing.hpp"
 
+#include "guest/link/hang_up.hpp"
+
 namespace nearwire::guest {
 
 void hand_over(EpollSet& set) {
@@ -9,24 +11,16 @@ void hand_over(EpollSet& set) {
   if (set.first_ready != nullptr) wake_a_sleeper(set);
 }
 
-void hear_bells(EpollSet& set, const MappingSet& rung) {
-  rung.for_each([&](Mapping& mapping) {
-    if (!set.unscanned.has(index_of(mapping))) return;
-    want(mapping.doorbell(), Asker::kOther, Want::kBellAtOnce);
-    fence();
-    take_marks(set, mapping, __builtin_ia32_rdtsc());
-  });
-}
-
 bool FiredApart::hear(EpollSet& set, long count) const {
   bool has_events = false;
-  MappingSet rung;
+  RungBells rung;
   for (const epoll_event& event : std::span(fired, std::max(count, 0L))) {
     const uint32_t index = Tag{event.data.u64}.index();
     has_events |= index == Tag::kInnerSet;
+    if (index == Tag::kHangUp) note_hang_up();
     if (index < kMaxMappings && set.unscanned_count > 0) rung.add(index);
   }
-  hear_bells(set, rung);
+  rung.hear(set);
   return has_events;
 }
 
@@ -41,7 +35,7 @@ bool has_ring_events(EpollSet& set) {
     if (find_others_unread(set, unread) > 0) return true;
   }
   const Locked locked(set.lock);
-  const uint64_t now = __builtin_ia32_rdtsc();
+  const uint64_t now = ticks_now();
   set.unscanned.for_each([&](Mapping& mapping) { take_marks(set, mapping, now); });
   scan_doorbells(set, now);
   return has_reportable(set);

@@ -1,7 +1,7 @@
 // What a thread does to a mixed set around a sleep, in epoll_wait or in poll. All of it needs the set's lock.
 #pragma once
 
-#include "guest/wait/ready_list.hpp"
+#include "guest/wait/scanning.hpp"
 
 namespace nearwire::guest {
 
@@ -10,7 +10,7 @@ inline void ask_for_bells(EpollSet& set, Want wanted) {
   for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count))
     want(*scanned.doorbell, scanned.asker, scanned.asker == Asker::kFirstSet ? wanted : Want::kBellAtOnce);
   fence();
-  scan_doorbells(set, __builtin_ia32_rdtsc());
+  scan_doorbells(set, ticks_now());
 }
 
 // Returns the private set to sleep on, or -1 for the program's.
@@ -34,9 +34,6 @@ inline void end_sleep(EpollSet& set, int apart) {
 
 // Other threads are asleep on the set, and this one may have used up the bell that would wake them.
 void hand_over(EpollSet& set);
-
-// Takes the marks of those of these channels whose doorbells no wait looks at.
-void hear_bells(EpollSet& set, const MappingSet& rung);
 
 // What has fired in the private set of a set whose bells are apart.
 struct FiredApart {

@@ -5,6 +5,7 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/proc.hpp"
@@ -33,7 +34,7 @@ namespace {
 
 // In place of a dead user's id.
 constexpr uint32_t kGone = UINT32_MAX;
-// In place of one whose children nobody can find. It counts as a user for good.
+// In place of one whose children nobody can find. It counts as a user until the set has no other holder.
 constexpr uint32_t kHeirs = kGone - 1;
 // Looking for a living user costs system calls, and each read of a socket that stays on TCP asks.
 constexpr int64_t kBetweenSearches = 20 * kMillisecond;
@@ -287,7 +288,8 @@ bool has_other_user(EpollSet& set) {
     uint32_t user = entry.load();
     if (user == 0) break;
     if (user == kGone || user == set.sharing.joined_as) continue;
-    const uint32_t reviewed = review_user(user);
+    uint32_t reviewed = review_user(user);
+    if (reviewed == kHeirs && is_only_reference(set.descriptor)) reviewed = kGone;
     if (reviewed != user) entry.compare_exchange(user, reviewed);
     if (reviewed != kGone) {
       set.shared->ring_user.store(ring_user);

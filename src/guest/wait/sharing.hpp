@@ -4,7 +4,8 @@
 // while one process uses it. A process becomes a user at its first call on the set after a fork. A child that
 // only holds the set, or closes it, changes nothing. A program that gets the set through exec may use it
 // unseen, so it counts as a user until it is seen alive, and neither it nor a descendant has an epoll
-// descriptor. If it ends first, its children may have the set, and no ring ever runs there again.
+// descriptor. If it ends first, its children may have the set, and no ring runs there until the kernel's hook
+// shows that nobody else has it.
 //
 // A new user has the agent seal the rings that another process has in the set. It reports their unread bytes
 // itself, until that process has read them or handed them back.

@@ -1,10 +1,4 @@
-// epoll_ctl, and how a watch passes between the kernel and the guest.
-//
-// Many event loops switch a socket between EPOLLIN, EPOLLOUT and no registration several times a request.
-// While its rings run, the kernel has nothing to say about it but that it is writable. So the kernel's
-// registration may lag: it stays as it was, and only the watch changes. The kernel is told when it reports
-// the socket, when a descriptor closes, and before anyone but the set's one thread can look at the set.
-#include <sys/stat.h>
+#include "guest/wait/watches.hpp"
 
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/leaving.hpp"
@@ -23,12 +17,6 @@ constexpr uint32_t kMostTwins = 8;
 
 Slab<Watch, 1 << 20> watches;
 
-Socket* socket_of(const Watch& watch) {
-  return watch.target != nullptr && watch.target->kind == File::Kind::kSocket
-             ? static_cast<Socket*>(watch.target)
-             : nullptr;
-}
-
 // ---- With the set's lock
 
 // A registration outlives its descriptor, whose number may name another file by now.
@@ -38,13 +26,6 @@ bool is_named(const Watch& watch) {
 
 bool is_edge_triggered(const Watch& watch) {
   return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
-}
-
-// 0 if the descriptor is closed.
-uint32_t inode_of(int descriptor) {
-  struct stat status {};
-  sys(SYS_fstat, descriptor, &status);
-  return static_cast<uint32_t>(status.st_ino);
 }
 
 uint32_t events_for_kernel(const Watch& watch) {
@@ -67,7 +48,67 @@ long tell_kernel(Watch& watch, int operation) {
   return result;
 }
 
-// Enters the watch by its data, and marks it and its twins as such.
+uint32_t count_guests_twins(const Watch& watch) {
+  uint32_t count = 0;
+  for (Watch* other = watch.set->by_data.chain_of(watch.data); other != nullptr && other->is_guests;
+       other = other->by_data.next) {
+    count += other->data == watch.data && other != &watch ? 1 : 0;
+  }
+  return count;
+}
+
+void keep_ring_shut(Watch& watch, bool shut) {
+  Socket* socket = socket_of(watch);
+  if (socket == nullptr || std::exchange(watch.keeps_ring_shut, shut) == shut) return;
+  shut ? static_cast<void>(begin_kernel_wait(*socket)) : end_kernel_wait(*socket);
+}
+
+// Also with the target's watches_lock.
+void part_from_target(Watch& watch) {
+  Watch** link = &watch.target->watches;
+  while (*link != &watch) link = &(*link)->next_of_target;
+  *link = watch.next_of_target;
+  if (Socket* socket = socket_of(watch)) socket->holders.count_registration(-1);
+  unlist(watch);
+  keep_ring_shut(watch, false);
+  note_hearing(watch, false);
+  if (const Socket* socket = socket_of(watch); socket != nullptr && may_come_from_hand_back(*socket, POLLHUP))
+    ++watch.set->suspects_removed;
+  watch.set->by_data.remove(watch);
+  if (std::exchange(watch.is_guests, false)) --watch.set->guests_watches;
+  watch.target = nullptr;
+}
+
+// Bytes raise an edge even if they are read before the next wait. The slot's mark would have told of them.
+bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
+  const uint32_t missed = channel::distance(watch.arrivals, ring_arrivals(socket));
+  return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
+}
+
+// A one-shot that waited for a connect or for room may never be armed again. While it has yet to fire, the
+// kernel would report a hand-back to it as a hang-up.
+bool is_spent(const Watch& watch, const Socket& socket) {
+  return watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0 && socket.slot.load() != nullptr &&
+         (poll_now(socket.descriptor, watch.events & kWritable) & kWritable) != 0;
+}
+
+// Takes the file's lock, and each watch's set's lock around its visit.
+template <typename Visit>
+void for_each_watch(File& file, Visit visit) {
+  if (file.watches == nullptr) return;
+  const Locked watched(file.watches_lock);
+  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
+    const Locked locked(watch->set->lock);
+    visit(*watch);
+  }
+}
+
+}  // namespace
+
+Watch* take_watch() {
+  return watches.take();
+}
+
 void add_by_data(Watch& watch) {
   EpollSet& set = *watch.set;
   watch.has_twin = false;
@@ -78,15 +119,6 @@ void add_by_data(Watch& watch) {
     if (!other->is_muted) align_kernel(*other);
   }
   set.by_data.add(watch);
-}
-
-uint32_t count_guests_twins(const Watch& watch) {
-  uint32_t count = 0;
-  for (Watch* other = watch.set->by_data.chain_of(watch.data); other != nullptr && other->is_guests;
-       other = other->by_data.next) {
-    count += other->data == watch.data && other != &watch ? 1 : 0;
-  }
-  return count;
 }
 
 void make_guests(Watch& watch, bool is_guests) {
@@ -104,26 +136,6 @@ void make_guests(Watch& watch, bool is_guests) {
   unlist(watch);
 }
 
-void keep_ring_shut(Watch& watch, bool shut) {
-  Socket* socket = socket_of(watch);
-  if (socket == nullptr || std::exchange(watch.keeps_ring_shut, shut) == shut) return;
-  shut ? static_cast<void>(begin_kernel_wait(*socket)) : end_kernel_wait(*socket);
-}
-
-// Also with the target's watches_lock.
-void part_from_target(Watch& watch) {
-  Watch** link = &watch.target->watches;
-  while (*link != &watch) link = &(*link)->next_of_target;
-  *link = watch.next_of_target;
-  unlist(watch);
-  keep_ring_shut(watch, false);
-  note_hearing(watch, false);
-  watch.set->by_data.remove(watch);
-  if (std::exchange(watch.is_guests, false)) --watch.set->guests_watches;
-  watch.target = nullptr;
-}
-
-// Likewise.
 void free_watch(Watch& watch) {
   if (watch.target != nullptr) {
     part_from_target(watch);
@@ -135,22 +147,12 @@ void free_watch(Watch& watch) {
   watches.give_back(watch);
 }
 
-// The closing of such a file is not seen, so its watch lasts until the number is used in the set again,
-// or until it is in the way as a twin.
 void free_watch_without_target(EpollSet& set, int descriptor) {
   Watch* watch = set.by_descriptor.chain_of(descriptor);
   while (watch != nullptr && watch->descriptor != descriptor) watch = watch->by_descriptor.next;
   if (watch != nullptr) free_watch(*watch);
 }
 
-Watch* find_watch(const File* target, const EpollSet& set, int descriptor) {
-  Watch* watch = target != nullptr ? target->watches : nullptr;
-  while (watch != nullptr && (watch->set != &set || watch->descriptor != descriptor))
-    watch = watch->next_of_target;
-  return watch;
-}
-
-// Lists a new or changed watch of the guest's for what its target already has. True if it has anything.
 bool catch_up(Watch& watch) {
   if (Socket* socket = socket_of(watch)) {
     watch.arrivals = ring_arrivals(*socket);
@@ -164,59 +166,6 @@ bool catch_up(Watch& watch) {
   return true;
 }
 
-// Changes one of the guest's watches with no system call, if the kernel's registration may stay as it is.
-bool change_alone(Watch& watch, int operation, const epoll_event& wanted) {
-  Socket* socket = socket_of(watch);
-  const bool is_removal = operation == EPOLL_CTL_DEL;
-  const bool succeeds =
-      watch.shot == Shot::kRemoved ? operation == EPOLL_CTL_ADD : is_removal || operation == EPOLL_CTL_MOD;
-  if (!succeeds || socket == nullptr || !watch.is_guests || watch.keeps_ring_shut) return false;
-  if (!is_removal && wanted.data.u64 != watch.data) return false;
-  const uint32_t events = is_removal ? 0 : wanted.events;
-  // A one-shot that only its ring has fired is still armed in the kernel.
-  const bool is_same_shot = (events & (EPOLLONESHOT | EPOLLEXCLUSIVE)) == EPOLLONESHOT &&
-                            !watch.set->is_seen_outside && watch.kernel_events == (events | kAlwaysReported);
-  const bool is_covered = (watch.kernel_events & ~kEventBits) == 0 &&
-                          (watch.kernel_events & kWritable) == 0 && watch.kernel_events != 0 &&
-                          (events & ~(watch.kernel_events | EPOLLOUT)) == 0;
-  if (!is_same_shot && !(is_covered && may_lag(watch) && writes_to_ring(*socket))) return false;
-  unlist(watch);
-  watch.events = events;
-  watch.shot = is_removal ? Shot::kRemoved : Shot::kArmed;
-  watch.has_edge = false;
-  watch.is_muted = !is_same_shot && (events & EPOLLOUT) != 0;
-  if (!is_removal) catch_up(watch);
-  return true;
-}
-
-// With no set's lock.
-void tell_outer_sets(EpollSet& set) {
-  if (set.watches == nullptr) return;
-  const Locked watched(set.watches_lock);
-  spread(set, News::kEdge);
-}
-
-// What a watch needs of its set, so that the set hears its socket's ring.
-bool is_ready_for(const EpollSet& set, const Socket& socket, uint32_t events) {
-  return socket.slot.load() != nullptr && set.mappings.has(index_of(*socket.mapping)) &&
-         ((events & EPOLLONESHOT) == 0 || set.bells_apart >= 0);
-}
-
-// Bytes raise an edge even if they are read before the next wait. The slot's mark would have told of them.
-bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
-  const uint32_t missed = channel::distance(watch.arrivals, ring_arrivals(socket));
-  return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
-}
-
-// A one-shot that waited for a connect or for room may never be armed again. While it has yet to fire, the
-// kernel would report a hand-back to it as a hang-up.
-bool is_spent(const Watch& watch, const Socket& socket) {
-  return watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0 && socket.slot.load() != nullptr &&
-         (poll_now(socket.descriptor, watch.events & kWritable) & kWritable) != 0;
-}
-
-// Gives the watch to the guest or to the kernel, as its socket now requires. `may_hear` is false if its ring
-// must stay shut in any case. Returns whether the watch has news.
 bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool hears = may_hear && watch.shot != Shot::kUnknown &&
                      is_ready_for(*watch.set, socket, watch.events) &&
@@ -247,146 +196,19 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   return has_news;
 }
 
-// One epoll_ctl, with its target's watches_lock if it has a target.
-class Control {
- public:
-  Control(EpollSet& set, File* target, const Call& call, const epoll_event& wanted)
-      : set_(set),
-        target_(target),
-        operation_(static_cast<int>(call.arg[1])),
-        descriptor_(static_cast<int>(call.arg[2])),
-        wanted_(wanted) {}
+void tell_outer_sets(EpollSet& set) {
+  if (set.watches == nullptr) return;
+  const Locked watched(set.watches_lock);
+  spread(set, News::kEdge);
+}
 
-  // `may_hear` is as for `choose_reporter`.
-  Controlled run(bool may_hear) {
-    const Controlled controlled = change(may_hear);
-    if (has_news_) tell_outer_sets(set_);
-    return controlled;
-  }
-
-  // Whether the set must still be made mixed, because its socket changed meanwhile.
-  [[nodiscard]] bool is_unfinished() const { return is_unfinished_; }
-
- private:
-  Controlled change(bool may_hear) {
-    const Locked locked(set_.lock);
-    note_caller(set_, front::this_thread());
-    Watch* old = find_watch(target_, set_, descriptor_);
-    if (old != nullptr && change_alone(*old, operation_, wanted_)) return {};
-    if (old != nullptr && old->shot == Shot::kRemoved) {
-      align_kernel(*old);
-      free_watch(*std::exchange(old, nullptr));
-    }
-    if (const long result = sys(SYS_epoll_ctl, set_.descriptor, operation_, descriptor_, &wanted_);
-        result != 0)
-      return {result, false};
-    set_.kernel_is_due = true;
-    if (set_.shared != nullptr) count_change(set_);
-    Watch* made = operation_ == EPOLL_CTL_DEL ? nullptr : watches.take();
-    const bool kept_shut = old != nullptr && made != nullptr && std::exchange(old->keeps_ring_shut, false);
-    old != nullptr ? free_watch(*old) : free_watch_without_target(set_, descriptor_);
-    if (made != nullptr) enter(*made, kept_shut, may_hear);
-    return {0, made == nullptr && operation_ != EPOLL_CTL_DEL && target_ != nullptr};
-  }
-
-  void enter(Watch& watch, bool keeps_ring_shut, bool may_hear) {
-    const SlabPlace place = watch.slab;
-    watch = {};
-    watch.slab = place;
-    watch.set = &set_;
-    watch.target = target_;
-    watch.data = wanted_.data.u64;
-    watch.events = wanted_.events;
-    watch.keeps_ring_shut = keeps_ring_shut;
-    watch.kernel_events = wanted_.events | kAlwaysReported;
-    watch.descriptor = descriptor_;
-    add_by_data(watch);
-    if (target_ == nullptr) {
-      watch.inode = inode_of(descriptor_);
-      return set_.by_descriptor.add(watch);
-    }
-    watch.next_of_target = std::exchange(target_->watches, &watch);
-    if (Socket* socket = socket_of(watch)) {
-      socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
-      set_.has_watched_connection |= !socket->is(State::kListening);
-      has_news_ = choose_reporter(watch, *socket, may_hear);
-    } else {
-      make_guests(watch, true);  // as every watch on a set is
-      has_news_ = catch_up(watch);
-    }
-    is_unfinished_ = watch.is_guests && !set_.is_mixed;
-  }
-
-  EpollSet& set_;
-  File* target_;
-  int operation_;
-  int descriptor_;
-  const epoll_event& wanted_;
-  bool has_news_ = false;
-  bool is_unfinished_ = false;
-};
-
-// With process_lock. Readies the set for a watch on the socket. False if it could not hear the socket's ring.
-bool prepare(EpollSet& set, Socket& socket, uint32_t events) {
+bool prepare_set(EpollSet& set, Socket& socket, uint32_t events) {
   if (kernel_tells_all(socket)) return false;
   set.has_one_shots |= (events & EPOLLONESHOT) != 0;
   if (socket.slot.load() != nullptr && listen_to(set, *socket.mapping)) return true;
   if (socket.slot.load() == nullptr || has_buffered(socket)) make_mixed(set);
   return false;
 }
-
-Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
-  if (set.shared != nullptr && static_cast<int>(call.arg[1]) == EPOLL_CTL_ADD) before_adding(set, socket);
-  bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
-  const bool is_prepared =
-      may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;
-  if (!is_prepared) {
-    const Locked locked(process_lock);
-    may_hear = prepare(set, socket, wanted.events);
-  }
-  Control control(set, &socket, call, wanted);
-  Controlled controlled{-EBADF, false};
-  {
-    const Locked watched(socket.watches_lock);
-    if (file_at(call.arg[2]) == &socket) controlled = control.run(may_hear);
-  }
-  if (control.is_unfinished()) {
-    const Locked locked(process_lock);
-    review_watches_locked(socket);
-  }
-  if (set.shared != nullptr) serve_other_users(set, socket);
-  return controlled;
-}
-
-Controlled control_inner_set(EpollSet& outer, EpollSet& inner, const Call& call, const epoll_event& wanted) {
-  if (inner.shared != nullptr) use_shared_set(inner);
-  const Locked locked(process_lock);
-  expose(inner);
-  outer.has_one_shots |= (wanted.events & EPOLLONESHOT) != 0;
-  make_mixed(outer);
-  Controlled controlled{};
-  {
-    const Locked watched(inner.watches_lock);
-    controlled = Control(outer, &inner, call, wanted).run(false);
-  }
-  if (controlled.result != 0 || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL) return controlled;
-  inner.mappings.for_each(
-      [&](Mapping& mapping) { controlled.is_unheard |= !listen_for_inner_set(outer, mapping); });
-  return controlled;
-}
-
-// Takes the file's lock, and each watch's set's lock around its visit.
-template <typename Visit>
-void for_each_watch(File& file, Visit visit) {
-  if (file.watches == nullptr) return;
-  const Locked watched(file.watches_lock);
-  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
-    const Locked locked(watch->set->lock);
-    visit(*watch);
-  }
-}
-
-}  // namespace
 
 // Not if another process may have changed the registration, which this would undo.
 void have_kernel_raise_edge(Watch& watch) {
@@ -404,12 +226,16 @@ bool align_kernel(Watch& watch) {
          tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
 }
 
+int current_descriptor(const Watch& watch) {
+  if (watch.target != nullptr) return watch.target->descriptor;
+  return watch.inode != 0 && inode_of(watch.descriptor) == watch.inode ? watch.descriptor : -1;
+}
+
 // Many kinds of file share one inode, so a descriptor stands for its registration only while it has events.
 bool confirm_twin(Watch& watch) {
   const auto is_there = [](const Watch& other) {
     return other.target != nullptr ||
-           (other.inode != 0 && inode_of(other.descriptor) == other.inode &&
-            poll_now(other.descriptor, other.events & kEventBits) != 0) ||
+           (current_descriptor(other) >= 0 && poll_now(other.descriptor, other.events & kEventBits) != 0) ||
            may_be_registered(other);
   };
   for (Watch* next = watch.set->by_data.chain_of(watch.data); next != nullptr;) {
@@ -451,24 +277,12 @@ void expose(EpollSet& set) {
   if (set.is_mixed) make_mixed(set);
 }
 
-Controlled control_epoll(EpollSet& set, File* target, const Call& call) {
-  epoll_event wanted{};
-  if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL &&
-      !copy(&wanted, pointer<void>(call.arg[3]), sizeof wanted))
-    return {make(call), false};
-  if (set.shared != nullptr) use_shared_set(set);
-  if (target == nullptr) return Control(set, nullptr, call, wanted).run(false);
-  return target->kind == File::Kind::kEpoll
-             ? control_inner_set(set, as_set(*target), call, wanted)
-             : control_socket(set, static_cast<Socket&>(*target), call, wanted);
-}
-
 void review_watches_locked(Socket& socket) {
   const Locked watched(socket.watches_lock);
   for (Watch* next = socket.watches; next != nullptr;) {
     Watch& watch = *std::exchange(next, next->next_of_target);
     EpollSet& set = *watch.set;
-    const bool may_hear = watch.shot != Shot::kUnknown && prepare(set, socket, watch.events);
+    const bool may_hear = watch.shot != Shot::kUnknown && prepare_set(set, socket, watch.events);
     bool has_news = false;
     {
       const Locked locked(set.lock);
@@ -569,6 +383,7 @@ EpollSet* new_epoll_set() {
   const Locked locked(set->lock);
   set->thread = 0;
   set->bells_apart = -1;
+  set->scans = {};
   set->is_mixed = set->is_seen_outside = set->has_one_shots = set->has_watched_connection = false;
   return set;
 }

@@ -13,8 +13,8 @@
 
 namespace nearwire::channel {
 
-// Raise on any change to this file's structures or their meaning.
-inline constexpr uint32_t kLayoutVersion = 3;
+// Raising this ends every running program's rings at the upgrade. Use Channel::features wherever that serves.
+inline constexpr uint32_t kLayoutVersion = 4;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";
@@ -39,7 +39,7 @@ inline uint32_t distance(uint32_t from, uint32_t to) {
 struct Tail {
   static constexpr int kNewestShift = 32;
   static constexpr int kRunShift = 46;
-  static constexpr int kReservedShift = 57;  // of five bits that release 0.3.0 uses
+  static constexpr int kReservedShift = 57;  // of five unused bits
   static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
   // The number of the run, which changes each time that the reader arms the ring.
   static constexpr uint64_t kRunMask = uint64_t{0x7ff} << kRunShift;
@@ -119,7 +119,6 @@ struct Tenancy {
   static constexpr uint32_t kDrained = 64;
   // Guest: it has set that linger itself, and keeps it until its ring has been read.
   static constexpr uint32_t kAnswersForUnread = 128;
-  // Programs of release 0.3.0 also set 16 and 256.
   // Guest: it has sealed the rings itself, so the end of its session does not show that it is dead.
   static constexpr uint32_t kOutlivedRings = 512;
   // The other end's guest, never after kAnswersForUnread: the last byte of this end's frozen ring does not
@@ -128,8 +127,19 @@ struct Tenancy {
   // Guest: it may be taking the other end's last byte, and nobody else may write until it has sent that.
   static constexpr uint32_t kIsResending = 2048;
   static constexpr uint32_t kHasDialled = 4096;  // guest, with kAttached: this end began the connection
+  // Guest: a forked child can read this end's ring, even if the process dies (guest/socket/idle_child.hpp).
+  static constexpr uint32_t kHasIdleChild = 8192;
+  static constexpr uint32_t kChildHasWoken = 16384;  // that child: it may have written over TCP
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
+  // The idle child: it has yet to leave the slot, and it may be resending (guest/socket/last_byte.hpp).
+  static constexpr uint32_t kChildIsWaking = 1 << 24;
+  static constexpr uint32_t kChildIsResending = 1 << 25;
+  // Its parent: it is writing over TCP, and anything at all may follow the ring from now on.
+  static constexpr uint32_t kParentIsWriting = 1 << 26;
+  static constexpr uint32_t kChildIsBarred = 1 << 27;
+  // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
+  static constexpr uint32_t kAwaitsRoom = 256;
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
@@ -197,7 +207,13 @@ struct Channel {
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
-  uint32_t reserved[2];
+  // Each side: what it can do beyond release 0.5.0, set before it sends Mapped. A spare bit or word of this
+  // layout gets a meaning only between sides that both have that feature. Unknown features are ignored.
+  uint32_t features[2];
+  // Between two kernels: that side's bell has been rung for a futex sleeper, and it has yet to look at them
+  // all.
+  Atomic<uint32_t> is_relay_due[2];
+  Atomic<uint32_t> has_keepalive[2];  // each side: it wants to hear when the other leaves its bytes unread
   Doorbell doorbell[2];
   Demand demand;
   Grants grants;

@@ -60,8 +60,9 @@ inline uint32_t take_from_block(Channel& channel, uint32_t block, uint32_t chunk
   constexpr int kTries = 8;
   const uint32_t limit = channel.header.block_limit.load();
   for (uint32_t block = 0; block < limit && block < blocks; ++block) {
-    for (int tries = 0; tries < kTries && record_starts(channel.free_chunks[block].load(), chunks) != 0;
-         ++tries) {
+    for (int tries = 0; tries < kTries; ++tries) {
+      const uint64_t free = channel.free_chunks[block].load();
+      if (free == 0 || (chunks == kChunksPerBlock ? ~free != 0 : record_starts(free, chunks) == 0)) break;
       if (const uint32_t first = take_from_block(channel, block, chunks); first != kNoChunk) return first;
     }
   }

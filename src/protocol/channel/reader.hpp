@@ -114,6 +114,9 @@ class Reader {
     }
   }
 
+  // The same for a ring that is not armed, and is to stay so. The writer only learns how far the reader is.
+  void report(uint32_t taken) { ring_->tcp_taken.store(taken); }
+
   // True if no record can follow those collected, so that the kernel's queue comes next. Otherwise collect
   // again.
   [[nodiscard]] bool disarm() {

@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
+#include "protocol/wire/vigil.hpp"
 
 namespace nearwire::wire {
 
@@ -42,17 +43,30 @@ struct Cores {
   [[nodiscard]] bool lies_within(const Cores& other) const { return (*this & other) == *this; }
 };
 
+// As an affinity, it gives a thread its whole cpuset, now and after each change to that.
+constexpr Cores kEveryCore = [] {
+  Cores cores;
+  cores.words.fill(~uint64_t{0});
+  return cores;
+}();
+
 struct Home {
+  static constexpr uint8_t kThreaded = 1;    // several of its threads use rings
+  static constexpr uint8_t kUnconfined = 2;  // `allowed` was its whole cpuset, and must follow that
+
   // The agent raises this each time that it plans, whether or not `cores` changed. It is 0 while no agent
   // places the process. A guest that sees it stand still for a second takes the agent for dead.
   channel::Atomic<uint32_t> plan;
-  channel::Atomic<uint32_t> plan_seen;    // guest: the last `plan` that a thread met as it waited for rings
-  channel::Atomic<uint32_t> turns;        // guest: counts its threads' turns, and wraps
-  channel::Atomic<uint32_t> is_overfull;  // agent: the host has no cores to spare, so leaving gains nothing
-  Cores cores;                            // agent: the home. It is empty if the process has none
-  Cores allowed;                          // guest: the affinity that its threads have without a home
-  Cores taken;                            // guest: the affinity that it has given some threads, or empty
-  Cores seats;                            // guest: the cores that are each the whole affinity of some thread
+  channel::Atomic<uint32_t> plan_seen;   // guest: the last `plan` that a thread met as it waited for rings
+  channel::Atomic<uint32_t> turns;       // guest: counts its threads' turns, and wraps
+  channel::Atomic<uint8_t> is_overfull;  // agent: the host has no cores to spare, so leaving gains nothing
+  channel::Atomic<uint8_t> traits;       // guest: those above
+  channel::Atomic<uint16_t> judged_ms;   // guest, if threaded: its CPU time at its last judgement. It wraps
+  Cores cores;                           // agent: the home. It is empty if the process has none
+  Cores allowed;                         // guest: the affinity that its threads have without a home
+  Cores taken;                           // guest: the affinity that it has given some threads, or empty
+  Cores seats;                           // guest: the cores that are each the whole affinity of some thread
+  Vigil vigil;
 };
 
 }  // namespace nearwire::wire

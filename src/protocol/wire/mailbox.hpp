@@ -34,29 +34,60 @@ enum class Reason : uint32_t {
   kUnverified,      // the agent could not confirm the offer
   kSpliced,         // the program has spliced to it or from it
   kOneProcess,      // both ends are in this process
+  kRerouted,        // a BPF socket map or a packet rewriter may add, drop or reroute its bytes
+  kManyPollers,     // its thread polls several descriptors, and so do too many others
+  kTooQuiet,        // at its pace, rings would cost more than they save
+  kForked,          // as kShared, and that process is a parent, child or sibling
+  // As kRawSystemCalls, for a cause other than the program's own instructions.
+  kGeneratedCode,
+  kDriver,
+  kUnknownCall,
+  kUnseenCall,
+
+  kOtherKernel,  // only one of its ends is in a VM with a kernel of its own
 };
 
 // One TCP socket of the process.
 struct SocketRecord {
   static constexpr int kUnused = -1;
+  static constexpr uint32_t kOfferedAgain = 0x80;  // beside the reason for which the last offer was refused
 
-  [[nodiscard]] int descriptor() const { return static_cast<int>(descriptor_plus_one.load() - 1); }
-  void set_descriptor(int descriptor) {
-    descriptor_plus_one.store_release(static_cast<uint32_t>(descriptor) + 1);
+  [[nodiscard]] int descriptor() const { return static_cast<int>(label.load() >> 8) - 1; }
+  // kNone while it has a slot. A refused socket is offered again and again, and with `refusal_stands` it
+  // keeps the refusal's reason meanwhile.
+  [[nodiscard]] Reason reason(bool refusal_stands = false) const {
+    const uint32_t code = label.load() & 0xff;
+    return code < kOfferedAgain || refusal_stands ? static_cast<Reason>(code & ~kOfferedAgain)
+                                                  : Reason::kOffered;
+  }
+  void set(int descriptor, Reason reason) { label.store_release(label_of(descriptor, reason)); }
+  void set_reason(Reason reason) { set(descriptor(), reason); }
+  void set_offered_again(int descriptor, Reason refusal) {
+    label.store_release(label_of(descriptor, refusal) | kOfferedAgain);
+  }
+  // Unlike the three above, this needs no lock.
+  void replace_reason(Reason from, Reason to) {
+    const int number = descriptor();
+    label.replace(label_of(number, from), label_of(number, to));
+  }
+  static uint32_t label_of(int descriptor, Reason reason) {
+    return static_cast<uint32_t>(descriptor + 1) << 8 | static_cast<uint32_t>(reason);
   }
 
-  Atomic<uint32_t> descriptor_plus_one;  // so that a record of zeros is unused
-  Atomic<uint32_t> reason;               // a Reason; kNone while it has a slot
-  Atomic<uint64_t> cookie;               // SO_COOKIE once it has been offered, and otherwise 0
+  Atomic<uint32_t> label;  // a record of zeros is unused
+  Atomic<uint32_t> ring_writes;
+  Atomic<uint64_t> cookie;  // SO_COOKIE, or 0 if the guest does not know it
   Atomic<uint64_t> ring_sent;
   Atomic<uint64_t> ring_received;
 };
+static_assert(sizeof(SocketRecord) == 32, "a record must not straddle cache lines");
 
 // Bytes that the process has written, ever. Threads add to different shards.
 struct alignas(64) Totals {
   channel::PrivateAtomic<uint64_t> ring_bytes;
   channel::PrivateAtomic<uint64_t> tcp_bytes;
   channel::PrivateAtomic<uint64_t> spin_nanoseconds;  // the time that it has spun while it waited
+  channel::PrivateAtomic<uint64_t> ring_writes;
 };
 
 struct Mailbox {
@@ -66,12 +97,18 @@ struct Mailbox {
   static constexpr uint32_t kHungUp = 4;     // the session is over, and an agent may be there for the next
   static constexpr uint32_t kGrowth = 8;     // a channel would grow if the process mapped more of it
   static constexpr uint32_t kArrivals = 16;  // `arrivals` has marks
+  static constexpr uint32_t kStalls = 32;    // a reader of its bytes stands still (Channel::has_keepalive)
   // The guest's notices to itself, which no agent sets or reads.
   static constexpr uint32_t kSocketNews = 1 << 8;     // a socket has posted news
   static constexpr uint32_t kAgentGone = 1 << 9;      // a message found the session closed
   static constexpr uint32_t kOffersLost = 1 << 10;    // a session has ended, and its offers with it
   static constexpr uint32_t kRecordsLost = 1 << 11;   // the memfd is new
-  static constexpr uint32_t kSessionStuck = 1 << 12;  // an answer that the agent needs did not fit its queue
+  static constexpr uint32_t kSessionStuck = 1 << 12;  // the process must leave its channels and its session
+
+  static constexpr uint64_t kAgentFeatures = 0;
+
+  // In `reason`, beside no other: the process has given io_uring a socket, and may have some that it made.
+  static constexpr uint32_t kHasUnseenSockets = 1 << 16;
 
   static constexpr size_t kBytes = 4096;   // the records begin here
   static constexpr uint32_t kShards = 48;  // each thread has one to itself, until there are more threads
@@ -82,10 +119,20 @@ struct Mailbox {
   Atomic<int32_t> bell_descriptor;  // lets a restarted agent fetch the process's bell with pidfd_getfd
   Atomic<uint32_t> reason;          // a Reason that keeps every socket of the process on TCP
   Atomic<uint32_t> socket_limit;    // no record at or past this one is in use
-  Totals counted;                   // agent: how much of `totals` some agent has already added to its own
+  // An agent that stops sets this, and the next clears it. See guest/link/abandonment.hpp.
+  Atomic<uint32_t> seconds_to_leave;
+  Atomic<uint64_t> stopped_at;  // the time-stamp counter from which they count
+  // What each can do beyond release 0.5.0, a bit for each thing. The guest's stand from its first Hello on.
+  // The agent writes its own as each session begins.
+  Atomic<uint64_t> guest_features;
+  Atomic<uint64_t> agent_features;
+  Atomic<uint64_t> mapless_at;  // agent: the time-stamp counter when the kernel last had no BPF socket map
+  Totals counted;               // agent: how much of `totals` some agent has already added to its own
   Totals totals[kShards];
   Home home;
   Atomic<uint64_t> arrivals[kAddressBuckets / 64];  // a bit for each bucket of addresses (far_addresses.hpp)
+
+  Atomic<uint32_t> is_tied;  // to an agent, by a session or a channel. See rousing.hpp
 
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);

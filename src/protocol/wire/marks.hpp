@@ -9,7 +9,7 @@
 //
 // Each field below is a range of bytes from kFirstMark on, where the guest lets no lock of the program's
 // reach. A mark carries a number by where in its field it lies. Fields do not touch, since the kernel merges
-// locks that do. Programs of release 0.3.0 also use the field 12.
+// locks that do.
 //
 // A security module may refuse to set marks. A socket with one holder needs none.
 #pragma once
@@ -32,7 +32,8 @@ constexpr MarkField mark_field(int index) {
 
 // A process's: it holds the socket, which another process may hold too.
 inline constexpr MarkField kHolderMark = mark_field(0);
-// Lasting: the socket has been taken with pidfd_getfd. It never takes a slot again.
+// Lasting: the socket has been taken with pidfd_getfd, or handed on by a holder that had barred it from
+// rings. It never takes a slot again.
 inline constexpr MarkField kOutsideMark = mark_field(1);
 // A process's, exclusive: it alone may read the saved bytes, or ask for a hand-back.
 inline constexpr MarkField kTurnMark = mark_field(2);
@@ -52,8 +53,8 @@ inline constexpr MarkField kAbandonedMark = mark_field(8);
 inline constexpr MarkField kRingsMark = mark_field(9);
 // Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.
 inline constexpr MarkField kInheritedMark = mark_field(10);
-// Lasting: a program of release 0.3.0 has left its next program a parcel (guest/process/exec.cpp).
-inline constexpr MarkField kBequestMark = mark_field(11);
+// Lasting: a program of release 0.3.0 has left unread bytes in a way that this release cannot open.
+inline constexpr MarkField kRetiredMark = mark_field(11);
 // Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/wrapper.hpp).
 inline constexpr MarkField kWrapperMark = mark_field(13);
 // Lasting: the program has asked for kernel TLS, and the kernel has yet to be told
@@ -70,6 +71,8 @@ inline constexpr MarkField kCopyMark = mark_field(18);
 inline constexpr int64_t kCopyUnit = 128;
 // Lasting: a holder has closed the socket on bytes that were unread in its ring.
 inline constexpr MarkField kDiscardMark = mark_field(19);
+// A process's: it has no other way to serve the socket's next reader, so a hand-back may risk a reset.
+inline constexpr MarkField kLastResortMark = mark_field(21);
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.
@@ -85,6 +88,8 @@ inline constexpr int kNameWords = 7;
 constexpr MarkField name_mark(int word) {
   return mark_field(27 + word);
 }
+// A process's: it is the child that has set the tenancy's kChildIsResending, and is alive.
+inline constexpr MarkField kResendingMark = mark_field(34);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {

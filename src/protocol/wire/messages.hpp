@@ -21,14 +21,24 @@
 // A bell is an unconnected Unix datagram socket, shut down for reading. It is always readable, and is watched
 // edge-triggered. Ringing it is shutdown(SHUT_RD) again: that wakes the watchers, queues nothing, and, unlike
 // a write to an eventfd, cannot be made to block by whoever else holds it.
+//
+// Programs outlive agents, so either side may be of a later release. These rules leave it room:
+//
+//   A message may be longer than its structure here, and the receiver ignores the rest. A release that
+//   lengthens one must go on accepting the shorter form.
+//   In a session, a message of an unknown type is skipped, and its descriptors are closed.
+//   Unknown flags and notices are ignored. An unknown Reason is a refusal like any other.
+//   What the other side must not ignore needs a bit in its word of features (Mailbox, channel::Channel), and
+//   is used only if that bit is set.
 #pragma once
 
 #include <cstdint>
 
 namespace nearwire::wire {
 
-// Raise on any change to the structures in this folder or their meaning.
-inline constexpr uint32_t kVersion = 5;
+// Raising this sends every running program to TCP at the upgrade. Do so only for a change that the rules
+// above cannot express.
+inline constexpr uint32_t kVersion = 6;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
@@ -36,7 +46,7 @@ inline constexpr char kAgentAddress[] = "nearwire-agent";
 inline constexpr char kPartingAddress[] = "nearwire-parting";
 
 // A process with more peers than this reaches the rest over TCP.
-inline constexpr uint32_t kMostChannels = 256;
+inline constexpr uint32_t kMostChannels = 1024;
 
 enum class Type : uint32_t {
   kHello = 1,
@@ -81,18 +91,32 @@ struct Endpoint {
   uint16_t unused;
 };
 
+// What one process has of a socket.
+struct References {
+  uint16_t descriptors;
+  uint16_t registrations;  // in epoll sets
+
+  bool operator==(const References&) const = default;
+};
+
 // Only from the one process that holds the socket (guest/socket/holders.hpp).
 struct Offer {
   // NEARWIRE_EAGER: the other end may be in this same process, or at an address of the VM that is not
   // registered.
-  static constexpr uint32_t kWithinVm = 2;
+  static constexpr uint8_t kWithinVm = 2;
+  // A connection with a `gap` of at most this pays for a channel of its own in about half a minute.
+  static constexpr uint16_t kGapForChannel = 125;
 
   Type type = Type::kOffer;
-  uint32_t flags;
-  uint64_t token;   // the guest's own, returned in Attach or Refuse
-  uint64_t cookie;  // SO_COOKIE
+  uint8_t flags;
+  uint8_t siblings;  // the process's other connections to the same address, or from the same listener
+  uint16_t gap;      // milliseconds from one of its calls to the next
+  uint64_t token;    // the guest's own, returned in Attach or Refuse
+  uint64_t cookie;   // SO_COOKIE
   int32_t descriptor;
-  uint32_t unused;
+  // Zeros if the guest knows that it is the only holder. Otherwise the agent refuses the offer unless the
+  // kernel counts just these.
+  References references;
   uint32_t lane;      // connections of different lanes get different channels, so that threads share little
   int32_t interface;  // SO_BINDTOIFINDEX, without which the kernel does not find a socket that has one
   Endpoint local;
@@ -105,6 +129,10 @@ struct Grant {
   Type type = Type::kGrant;
   uint32_t side;
   uint64_t channel;  // unique among all that this agent grants
+  // Both are 0 unless the other side has a kernel of its own. The descriptors are then device memory that
+  // ends after so many blocks, an eventfd, and the device's registers, where this value rings the other side.
+  uint32_t most_blocks = 0;
+  uint32_t doorbell_value = 0;
 };
 
 // With `accepted` 0 the guest has no room for the channel: the agent drops it and refuses the offers.
@@ -121,6 +149,9 @@ struct Attach {
   uint16_t slot;
   uint64_t channel;
   uint64_t token;
+  // For at least this long, the connection has been behind the same firewalls, and none has lost its table.
+  uint32_t settled_ms = 0;
+  uint32_t unused = 0;
 };
 
 // As a rule the agent has dropped the offer. The guest offers again later, ever less often, if traffic goes
@@ -129,7 +160,8 @@ struct Refuse {
   Type type = Type::kRefuse;
   uint32_t reason;  // a Reason
   uint64_t token;
-  uint64_t is_kept = 0;  // 1 if the agent keeps the offer after all, and pairs it when there is room
+  uint64_t is_kept = 0;      // 1 if the agent keeps the offer after all, and pairs it when there is room
+  uint64_t longest_gap = 0;  // with Reason::kTooQuiet: that which would have done
 };
 
 // No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.
@@ -149,20 +181,25 @@ struct Grow {
 // The sender's socket in this slot is about to spill into TCP, and its send buffer is smaller than TCP's
 // would have grown by now. The guest may set no more than net.core.wmem_max, so the agent sets it, unless the
 // program has chosen a size.
+//
+// With `receive_buffer`, it is that buffer which is to have `bytes`, if it still has that size. A slow reader
+// lends it room, and takes the room back.
 struct Widen {
   static constexpr uint32_t kMostBytes = 4 << 20;  // the default of net.ipv4.tcp_wmem
+  static constexpr uint32_t kMostToReceive = 36
+                                             << 20;  // the largest default of tcp_rmem, and a ring in packets
 
   Type type = Type::kWiden;
   uint16_t side;
   uint16_t slot;
   uint64_t channel;
   uint32_t bytes;
-  uint32_t unused = 0;
+  uint32_t receive_buffer = 0;
 };
 
-// The sender has dialled the connection in this slot, and has sent nothing on it for a while. It may have
-// come behind another firewall since, which would drop what the server sends until it has seen a packet from
-// this end. So the agent sends one now.
+// The sender has dialled the connection in this slot, and has sent nothing within Attach::settled_ms. It may
+// have come behind another firewall since, which would drop what the server sends until it has seen a packet
+// from this end. So the agent sends one now.
 struct Probe {
   Type type = Type::kProbe;
   uint16_t side;

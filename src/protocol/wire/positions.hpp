@@ -1,8 +1,8 @@
 // How many bytes a socket has given to TCP and taken from it, by the kernel's counters, so that both ends
 // agree whoever held the socket before. Erring high on `sent` or low on `taken` only keeps a ring closed.
 //
-// A hand-back restarts the kernel's counters. The agent then records the differences where every holder of
-// the socket finds them: in its inode's times (futimens), which nothing else uses.
+// A hand-back or a restore restarts the kernel's counters. The agent then records the differences where every
+// holder of the socket finds them: in its inode's times (futimens), which nothing else uses.
 #pragma once
 
 #include <linux/tcp.h>
@@ -16,6 +16,17 @@ namespace nearwire::wire {
 // The kernel recycles socket inodes without clearing their times, so the mark depends on the inode's number.
 inline long rebased_tag(const struct stat& inode) {
   return static_cast<long>(1 + inode.st_ino % 999'999'999);
+}
+
+// The same for a socket that CRIU has restored. It is stamped when it is first offered.
+inline long restored_tag(const struct stat& inode) {
+  return static_cast<long>(1 + (inode.st_ino + 500'000'000) % 999'999'999);
+}
+inline bool is_restored(const struct stat& inode) {
+  return inode.st_mtim.tv_nsec == restored_tag(inode);
+}
+inline bool has_differences(const struct stat& inode) {
+  return inode.st_mtim.tv_nsec == rebased_tag(inode) || is_restored(inode);
 }
 
 // In st_atim.tv_nsec: the latest attempt at a hand-back and how far it is, for a holder that has no answer
@@ -38,20 +49,24 @@ inline Phase phase_of(long stamp) {
 }
 
 // `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.
+//
+// The end that connected counts its SYN as acknowledged. The counters of data alone give that away, unless a
+// segment that the VM's own queue dropped has been counted twice.
+inline bool counts_own_syn(const tcp_info& info, uint32_t queued) {
+  const uint64_t data = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
+  return data + 1 == info.tcpi_bytes_acked + queued;
+}
+
 inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode,
                            bool surely_dialled = false) {
   const uint64_t sequence = info.tcpi_bytes_acked + queued;
-  if (inode.st_mtim.tv_nsec == rebased_tag(inode)) return sequence + inode.st_mtim.tv_sec;
-  // The end that connected counts its SYN as acknowledged. The counters of data alone give that away,
-  // unless a segment that the VM's own queue dropped has been counted twice.
-  const uint64_t data = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
-  return surely_dialled || data + 1 == sequence ? sequence - 1 : sequence;
+  if (has_differences(inode)) return sequence + inode.st_mtim.tv_sec;
+  return surely_dialled || counts_own_syn(info, queued) ? sequence - 1 : sequence;
 }
 
 // `unread` is FIONREAD, read while `info.tcpi_bytes_received` stood still, on an established socket.
 inline uint64_t bytes_taken(const tcp_info& info, uint32_t unread, const struct stat& inode) {
-  return info.tcpi_bytes_received - unread +
-         (inode.st_mtim.tv_nsec == rebased_tag(inode) ? inode.st_atim.tv_sec : 0);
+  return info.tcpi_bytes_received - unread + (has_differences(inode) ? inode.st_atim.tv_sec : 0);
 }
 
 }  // namespace nearwire::wire

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """`nearwire agent leave` removes every VM, and is promised to last until it is undone or the machine
 restarts. After a reload, or any replacement of the worker, each running container is registered again.
 
@@ -7,7 +8,7 @@ restarts. After a reload, or any replacement of the worker, each running contain
 
 import time
 
-from box import CONTROL, NEARWIRE, main, run, until
+from rig.box import CONTROL, NEARWIRE, main, run, until
 
 
 def case(host):

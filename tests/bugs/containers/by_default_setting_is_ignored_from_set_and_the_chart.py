@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The agent runs with --set containers.by_default=false, which is what the chart makes of `settings:
 {containers.by_default: false}`. It is accepted, and containers that did not ask are still put under
 Nearwire.
@@ -8,7 +9,7 @@ Nearwire.
 
 from pathlib import Path
 
-from box import CONTROL, NEARWIRE, Process, main
+from rig.box import CONTROL, NEARWIRE, Process, main
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The agent is stopped for a moment, as in `systemctl restart nearwire` or a rollout, and meanwhile a running
 container is disconnected from its CNI network. The restarted agent restores the VM from state.json although its enrolment has
 gone, and keeps it and its address even after the container is removed (K17). The next container there is refused, and when
@@ -15,8 +16,8 @@ import sys
 import time
 from pathlib import Path
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

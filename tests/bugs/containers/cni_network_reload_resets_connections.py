@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """`podman network reload`, which operators run after each reload of the firewall, keeps a container's
 address and its connections. With the CNI plugin chained, the connections to that running container are
 reset.
@@ -10,8 +11,8 @@ import json
 import time
 from pathlib import Path
 
-from box import CONTROL, PYTHON, main, run
-from traffic import ASK_TWICE, ECHO_ONE
+from rig.box import CONTROL, PYTHON, main, run
+from scenarios.traffic import ASK_TWICE, ECHO_ONE
 
 
 def case(host, first_plugins=(), change=lambda: run("podman", "network", "reload", "server")):

@@ -1,4 +1,6 @@
 #!/usr/bin/python3
+# Status: fixed
+# Needs: quiet
 """`podman network disconnect`, and at once `connect` with the same address, keep a container's connections on plain
 TCP. With the plugin chained they are reset.
 
@@ -6,7 +8,7 @@ TCP. With the plugin chained they are reset.
 """
 
 import cni_network_reload_resets_connections as reload
-from box import main, run
+from rig.box import main, run
 
 
 def reconnect():

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container is on two CNI networks, each with the plugin chained. ADD succeeds for both, even with
 `required`, but only one address is registered. On the other network its connections stay on TCP, and when
 the container is killed its partner there gets no error.
@@ -7,11 +8,12 @@ the container is killed its partner there gets no error.
 """
 
 import json
+import os
 import time
 from pathlib import Path
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER
 
 
 SENDER = """
@@ -44,7 +46,11 @@ def case(host):
         host.await_log(name, "connected")
     time.sleep(1)
     print("registered:", host.vms())
+    # The sender's FIN must stay behind unsent bytes for as long as podman takes to remove its links.
+    run("podman", "kill", "--signal=STOP", *NETWORKS)
     run("podman", "kill", "sender")
+    until(lambda: len(os.listdir("/run/netns")) == len(NETWORKS), "podman to remove the namespace", 60)
+    run("podman", "kill", "--signal=CONT", *NETWORKS)
     until(lambda: all("ended" in host.logs(name) for name in NETWORKS), "", 30, fatal=False)
     came = {
         name: host.logs(name).splitlines()[-1].replace("connected", "nothing in 30 s") for name in NETWORKS

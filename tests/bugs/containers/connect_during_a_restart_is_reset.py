@@ -1,4 +1,6 @@
 #!/usr/bin/python3
+# Status: fixed
+# Needs: quiet, links
 """A server's container is stopped and started again, which takes two seconds. A client dials in the gap,
 half a second after the stop. Under runc its SYN is repeated and it connects. Under nearwire-runc its
 `connect` fails with ECONNABORTED or ECONNRESET, although it never called the container that ended. This
@@ -10,7 +12,8 @@ needs Linux 6.5 or later.
 import os
 import time
 
-from box import CONTROL, PYTHON, SetUpError, main, run
+from rig.box import CONTROL, PYTHON, NotSetUp, main, run
+from rig.verdict import Missed
 
 
 SERVER = """
@@ -56,7 +59,7 @@ def trial(host, plain):
 
 def case(host):
     if not os.path.exists("/proc/sys/net/ipv4/tcp_syn_linear_timeouts"):
-        raise SetUpError("this needs Linux 6.5 or later")
+        raise NotSetUp("this needs Linux 6.5 or later")
     host.use_podman()
     host.start_agent()
     for _ in range(3):  # a SYN may meet the new container before it listens
@@ -64,7 +67,7 @@ def case(host):
         print(f"expected, as with runc:   {expected}\ncame, with nearwire-runc: {came}")
         if "connected" in expected and "refused" not in came:
             return "connected" in came
-    raise SetUpError("the machine is too slow")
+    raise Missed("the machine is too slow")
 
 
 main(case)

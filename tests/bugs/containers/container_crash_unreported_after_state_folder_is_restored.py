@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The agent runs throughout, and its state folder is put back from a backup that is older than a container (with
 the argument `emptied`, the folder is only emptied). A7 says that nothing needs doing unless the supervisor is
 lost too, and the agent does keep the VM. But the runtime finds no file under containers/, so at the container's end it
@@ -11,8 +12,8 @@ tells the agent nothing (Enrolments::withdraw returns early). The partner's read
 import sys
 import time
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A namespace is registered with `nearwire vm add db`. A container that is also named db starts while the
 agent is stopped, so it gets no number after its name. When that container later ends, the agent takes the
 namespace for dead: it resets the healthy connections to it, and drops it from `vm list`.
@@ -8,8 +9,8 @@ namespace for dead: it resets the healthy connections to it, and drops it from `
 
 import time
 
-from box import CONTROL, NEARWIRE, PYTHON, Process, main, run
-from traffic import ASK_TWICE, ECHO_ONE
+from rig.box import CONTROL, NEARWIRE, PYTHON, Process, main, run
+from scenarios.traffic import ASK_TWICE, ECHO_ONE
 
 
 WIRING = """ip netns add db; ip link add db0 up master podman0 type veth peer eth0 netns db

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
+# Status: fixed
 """`nearwire agent leave` is to last until it is undone. A container that starts afterwards is registered all the same.
 
 `control` starts it before the command.
 """
 
-from box import CONTROL, NEARWIRE, main, run, until
+from rig.box import CONTROL, NEARWIRE, main, run, until
 
 
 def case(host):

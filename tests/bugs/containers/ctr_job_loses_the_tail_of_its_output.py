@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """Under `ctr run --rm --cni`, a job writes 2 MB to a reader that takes 500 kB a second, closes, and exits
 with 0. With runc its kernel goes on sending, since a namespace lasts until its sockets are done, and the
 reader gets every byte and an end of file. With nearwire-runc the reader gets a part and then ECONNRESET.
@@ -6,7 +7,7 @@ reader gets every byte and an end of file. With nearwire-runc the reader gets a 
 `control` keeps the job's container running after its close.
 """
 
-from box import CONTROL, PYTHON, Process, SetUpError, main, run, until
+from rig.box import CONTROL, PYTHON, Process, NotSetUp, main, run, until
 
 
 SIZE = 2_000_000
@@ -48,7 +49,7 @@ def case(host):
     expected = trial(host, True, "10.22.0.2")
     print("expected, as with runc:  ", expected)
     if expected != f"read {SIZE} bytes, then end of file":
-        raise SetUpError("it does not work under runc")
+        raise NotSetUp("it does not work under runc")
     came = trial(host, False, "10.22.0.4")
     print("came, with nearwire-runc:", came)
     return came == expected

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """`podman network disconnect` takes an address from a running container, but the agent keeps it for that VM.
 The next container that podman gives the address is refused ("belongs to old"), with a line on the standard error
 of `podman run`. It is not registered, even after the old container has been removed. When it is killed with
@@ -9,8 +10,8 @@ bytes left to send, its partner's read never ends (F1, F6, K8; it is none of the
 
 import time
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

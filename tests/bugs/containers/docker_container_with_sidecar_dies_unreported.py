@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The runtime is driven as Docker drives it: a container's link is removed only after its `delete`, and its name is
 only in Docker's own folder. A container with a sidecar in its network is killed with bytes left to send. The runtime
 finds the sidecar alive with the address, and reports nothing, so the partner's read never ends. Nor does the VM have the
@@ -10,8 +11,8 @@ container's name.
 import json
 import time
 
-from box import CONTROL, NEARWIRE, PYTHON, WRAPPER, Process, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, NEARWIRE, PYTHON, WRAPPER, Process, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def create(host, name, command, network=None):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """`podman network disconnect` frees a container's address, and a second container is given it. When the
 first container later stops, the agent resets the healthy connections to the second one.
 
@@ -7,8 +8,8 @@ first container later stops, the agent resets the healthy connections to the sec
 
 import time
 
-from box import CONTROL, PYTHON, main, run
-from traffic import ECHO_ONE, TWO_WORDS
+from rig.box import CONTROL, PYTHON, main, run
+from scenarios.traffic import ECHO_ONE, TWO_WORDS
 
 
 ASK = """

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """An image has a non-root USER and an entry point of mode 0744 that root owns (`chmod u+x`). Under
 containerd it starts, because runc still has the container's CAP_DAC_OVERRIDE when it executes it. Under
 nearwire-runc it fails with 126.
@@ -6,7 +7,7 @@ nearwire-runc it fails with 126.
 `control` gives the entry point mode 0755.
 """
 
-from box import CONTROL, SetUpError, main, run
+from rig.box import CONTROL, NotSetUp, main, run
 
 
 def case(host):
@@ -27,7 +28,7 @@ def case(host):
     expected, came = [(done.returncode, done.stdout + done.stderr) for done in runs]
     print(f"expected, as with runc:   {expected}\ncame, with nearwire-runc: {came}")
     if expected[0] != 0:
-        raise SetUpError("it does not work under runc")
+        raise NotSetUp("it does not work under runc")
     return came == expected
 
 

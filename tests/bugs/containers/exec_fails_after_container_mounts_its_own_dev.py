@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container with CAP_SYS_ADMIN mounts a /dev of its own, as entry points that start udev do. That hides
 /dev/nearwire. The wrapper trusts config.json and does not look: `podman exec` of a static or Go program then fails to
 start, since it is run by a launcher that is not there, and each dynamic one prints the linker's complaint (K2, K3). Health
@@ -7,7 +8,7 @@ checks go the same way.
 `control` uses plain runc.
 """
 
-from box import CONTROL, main, run
+from rig.box import CONTROL, main, run
 
 ENTRY = """mkdir /tmp/dev; mount -t tmpfs dev /tmp/dev; mknod -m 666 /tmp/dev/null c 1 3
 mount --move /tmp/dev /dev; echo ready; exec sleep 600"""

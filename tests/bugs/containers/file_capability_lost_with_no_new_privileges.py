@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A non-root container whose program has a file capability (setcap cap_net_bind_service=+ep) and which runs
 with no-new-privileges binds port 53 under runc, and gets EACCES under nearwire-runc. That is `ctr run`'s
 default, and Kubernetes' allowPrivilegeEscalation: false with capabilities.add: [NET_BIND_SERVICE], as
@@ -10,7 +11,7 @@ CoreDNS's manifest has.
 import struct
 from pathlib import Path
 
-from box import CONTROL, SetUpError, main, run
+from rig.box import CONTROL, NotSetUp, main, run
 
 
 SOURCE = r"""
@@ -48,7 +49,7 @@ def case(host):
         results.append((done.returncode, done.stdout.strip()))
         print("expected, as with" if plain else "came, with", name, results[-1], done.stderr.strip())
     if results[0][0] != 0:
-        raise SetUpError("it does not work under runc")
+        raise NotSetUp("it does not work under runc")
     return results[0] == results[1]
 
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A job sends 50,000 bytes, sees them all acknowledged, closes, and exits with 0. Its bytes and its FIN
 wait in the kernel of a stock HAProxy, whose one backend is slow. 0.1 s after the job's container ends, the
 agent resets that cleanly closed connection. HAProxy sees an error and drops most of the bytes. Under runc
@@ -10,7 +11,7 @@ and shutdown give ENOTCONN.
 
 import time
 
-from box import CONTROL, PYTHON, SetUpError, main, run, until
+from rig.box import CONTROL, PYTHON, NotSetUp, main, run, until
 
 
 SIZE = 50000
@@ -84,7 +85,7 @@ def trial(host, plain):
         start(name, command=[*PYTHON, JOB.replace("10.88.0.10", address), 100 if CONTROL else 0])
         host.await_log(name, "all acknowledged")
         if not CONTROL and run("podman", "wait", name).stdout.strip() != "0":
-            raise SetUpError("the job failed")
+            raise NotSetUp("the job failed")
 
     (host.shared / "go").unlink(missing_ok=True)
     start("store", "--ip=10.88.0.11", command=[*PYTHON, STORE])
@@ -114,7 +115,7 @@ def case(host):
     expected = trial(host, plain=True)
     print("expected, as with runc: ", expected)
     if expected[0] != [f"stored {SIZE} bytes, then end of file"]:
-        raise SetUpError("it does not work under runc")
+        raise NotSetUp("it does not work under runc")
     came = trial(host, plain=False)
     print("came, with nearwire-runc:", came)
     return came == expected

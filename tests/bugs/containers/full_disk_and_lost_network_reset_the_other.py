@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container joins a second network while the state folder's disk is full, and then leaves its first. Its connection on
 the second network is reset.
 
@@ -8,9 +9,9 @@ the second network is reset.
 import json
 import time
 
-import like_docker
-from box import CONTROL, NEARWIRE, PLUGIN, PYTHON, Process, main, run
-from traffic import ASK, ECHO
+from scenarios import like_docker
+from rig.box import CONTROL, NEARWIRE, PLUGIN, PYTHON, Process, main, run
+from scenarios.traffic import ASK, ECHO
 
 
 def tell_plugin(command, container, interface, address):

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
+# Status: fixed
 """The state folder's disk is full. The agent works on, and takes `vm add`, but no container that starts is registered. When
 one is killed, its partner's read never ends.
 
 `control` does not fill the disk.
 """
 
-from box import CONTROL, main, run
-from kept_out import hears_of_crash
+from rig.box import CONTROL, main, run
+from scenarios.kept_out import hears_of_crash
 
 
 def case(host):

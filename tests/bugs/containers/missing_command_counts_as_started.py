@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """With runc, `podman run -d` and `podman exec -d` of a command that the image lacks fail with 127 or 125
 and a message. With nearwire-runc both exit with 0, as if it had started, so a deployment script goes on. A
 script with no #! line, which runc refuses, is run by /bin/sh.
@@ -6,7 +7,7 @@ script with no #! line, which runc refuses, is run by /bin/sh.
 `control` names a command that exists.
 """
 
-from box import CONTROL, main, run
+from rig.box import CONTROL, main, run
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The operator keeps containers out, but misspells the setting, so the file is refused. The containers that start now are
 put under Nearwire with no message.
 
@@ -7,8 +8,8 @@ put under Nearwire with no message.
 
 from pathlib import Path
 
-import like_docker
-from box import CONTROL, main, run
+from scenarios import like_docker
+from rig.box import CONTROL, main, run
 
 MISTAKES = [
     "[containers]\nby-default = false\n",

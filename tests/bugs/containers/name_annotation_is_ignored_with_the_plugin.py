@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: a container that joins the plugin's VM passes on its tenant, but not its name.
+# Status: fixed
 """`nearwire/name` gives a VM its name. On a network that chains the CNI plugin it is ignored with no warning, so `tcp.vms`
 and the `vm` commands do not find the VM.
 
@@ -9,7 +9,7 @@ and the `vm` commands do not find the VM.
 import json
 from pathlib import Path
 
-from box import CONTROL, main
+from rig.box import CONTROL, main
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container under nearwire-runc starts on two networks, and only one of them chains the plugin. The plugin enrols first, and
 the runtime's enrolment then brings no address. So the container is not "registered with the addresses that it has when it starts" (K8):
 the other network stays on TCP, and a partner there never hears of its crash (F1). That partner is in the same tenant.
@@ -10,8 +11,8 @@ import json
 import time
 from pathlib import Path
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

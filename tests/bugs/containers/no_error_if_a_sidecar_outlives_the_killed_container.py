@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container is killed while a second one shares its network (--network container:sender). Podman removes
 the link with the first, before its last bytes and its FIN have left. The partner's blocked read gets no
 error for as long as the sidecar runs, and the dead container stays in `vm list`.
@@ -8,8 +9,8 @@ error for as long as the sidecar runs, and the dead container stays in `vm list`
 
 import time
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container is killed while the agent is stopped, as during `systemctl restart nearwire` or a rollout of
 the chart. It had bytes left to send, so its FIN never leaves before the engine removes its link. The agent
 comes back, and the partner still gets no error: its blocked read never ends.
@@ -9,8 +10,8 @@ comes back, and the partner still gets no error: its blocked read never ends.
 import os
 import time
 
-from box import CONTROL, PYTHON, main, run, until
-from traffic import READER, SENDER
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import READER, SENDER
 
 
 def case(host):

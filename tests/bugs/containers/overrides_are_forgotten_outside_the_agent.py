@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """An agent gets its settings by --set, as the chart's does. `doctor` ignores them. Once the state folder has been
 emptied so does the runtime, which then puts containers under Nearwire against `containers.by_default`.
 
@@ -9,7 +10,7 @@ import json
 import shutil
 from pathlib import Path
 
-from box import CONTROL, NEARWIRE, Process, main, run, until
+from rig.box import CONTROL, NEARWIRE, Process, main, run, until
 
 SETTINGS = ["containers.by_default = false", 'fleet.listen = "127.0.0.1:7946"']
 

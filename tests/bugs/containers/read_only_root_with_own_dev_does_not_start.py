@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container whose root is on a read-only file system, and which has a folder bound at /dev, runs under
 runc. Under nearwire-runc it is not created: "mkdir .../.nearwire: read-only file system". It should run on
 TCP.
@@ -8,7 +9,7 @@ TCP.
 
 import shutil
 
-from box import CONTROL, WRAPPER, SetUpError, main, run
+from rig.box import CONTROL, WRAPPER, NotSetUp, main, run
 
 
 FILES = """mkdir -p root/proc root/dev root/sys root/run devices/pts devices/shm devices/mqueue
@@ -38,7 +39,7 @@ def case(host):
         results.append((done.returncode, done.stdout + done.stderr))
     print(f"expected, as with runc:   {results[0]}\ncame, with nearwire-runc: {results[1]}")
     if results[0][0] != 0:
-        raise SetUpError("it does not work under runc")
+        raise NotSetUp("it does not work under runc")
     return results[0] == results[1]
 
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The operator saves agent.toml with a mistake. The reload refuses it and keeps the old settings, but each container that
 starts now is left out of Nearwire for its whole life. When one is killed, its partner's read never ends.
 
@@ -7,8 +8,8 @@ starts now is left out of Nearwire for its whole life. When one is killed, its p
 
 from pathlib import Path
 
-from box import CONTROL, NEARWIRE, main, run
-from kept_out import hears_of_crash
+from rig.box import CONTROL, NEARWIRE, main, run
+from scenarios.kept_out import hears_of_crash
 
 
 def case(host):

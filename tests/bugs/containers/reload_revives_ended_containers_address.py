@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container ends while its sidecar runs on, and its address goes to a VM on another host. A reload of the first host's
 agent registers the ended container again, and then reports its death. So the living VM counts as dead. When it does
 crash, its partner gets no error. With the argument `pause`, the VM is paused during the reload, and is reset.
@@ -10,9 +11,9 @@ import sys
 import time
 from pathlib import Path
 
-import like_docker
-from box import CONTROL, NEARWIRE, PYTHON, Process, main, run, until
-from traffic import ECHO
+from scenarios import like_docker
+from rig.box import CONTROL, NEARWIRE, PYTHON, Process, main, run, until
+from scenarios.traffic import ECHO
 
 HOSTS = """
 ip netns add host2; ip link add uplink up type veth peer uplink netns host2; ip address add 10.8.0.1/24 dev uplink

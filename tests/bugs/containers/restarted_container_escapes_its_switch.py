@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """The setting `tcp.vms` names the container db, which is restarted as Docker does it while its sidecar runs on. It comes
 back as the VM db-2, although no VM has the name db, and its connections use shared memory.
 
@@ -7,9 +8,9 @@ back as the VM db-2, although no VM has the name db, and its connections use sha
 
 from pathlib import Path
 
-import like_docker
-from box import CONTROL, PYTHON, main, run, until
-from traffic import ASK, ECHO
+from scenarios import like_docker
+from rig.box import CONTROL, PYTHON, main, run, until
+from scenarios.traffic import ASK, ECHO
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container under Nearwire joins the network of one that is not (--network container:main). Main is
 restarted, and gets its address again in a new namespace. When the old sidecar is stopped, as it must be to
 rejoin, the agent takes main for dead and resets the healthy connections to it.
@@ -8,8 +9,8 @@ rejoin, the agent takes main for dead and resets the healthy connections to it.
 
 import time
 
-from box import CONTROL, PYTHON, main, run
-from traffic import ASK_TWICE, ECHO_ONE
+from rig.box import CONTROL, PYTHON, main, run
+from scenarios.traffic import ASK_TWICE, ECHO_ONE
 
 
 def case(host):

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
+# Status: fixed
 """Under slirp4netns every container has the address 10.0.2.100, which nobody else sees. The first such container
 claims it. So the second is not registered, and neither is a container that really has that address on a bridge.
 
 `control` gives each of the two another private network.
 """
 
-from box import CONTROL, main, run
+from rig.box import CONTROL, main, run
 
 
 def case(host):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """`podman network reload` resets a running container's connections if over 1.4 s pass between its DEL and its
 ADD. Here a plugin of the chain takes 3 s before it makes the link again.
 
@@ -8,7 +9,7 @@ ADD. Here a plugin of the chain takes 3 s before it makes the link again.
 from pathlib import Path
 
 import cni_network_reload_resets_connections as quick
-from box import main
+from rig.box import main
 
 SLOW = """#!/usr/bin/python3
 import json, os, sys, time

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """Two containers name different tenants with nearwire/tenant, on a CNI network that chains the plugin. The plugin's
 enrolment comes first, and Enrolments::enrol drops the runtime's tenant with no word. They share memory (K7, T6).
 
@@ -9,8 +10,8 @@ import json
 import time
 from pathlib import Path
 
-from box import CONTROL, PYTHON, main
-from traffic import ASK, ECHO
+from rig.box import CONTROL, PYTHON, main
+from scenarios.traffic import ASK, ECHO
 
 
 def case(host):

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
+# Status: fixed
 """A container in a lasting namespace is deleted during `agent leave`. The undo registers it again, and the namespace's
 next container runs under its name and tenant.
 
 `control` deletes it before the leave.
 """
 
-from box import NEARWIRE, main, run
-from lasting_namespace import next_container_is_itself
+from rig.box import NEARWIRE, main, run
+from scenarios.lasting_namespace import next_container_is_itself
 
 LEAVE = NEARWIRE, "agent", "leave"
 

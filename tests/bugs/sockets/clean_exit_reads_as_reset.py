@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """With no fault at all, a server reads everything, answers, and exits without calling close. Its client,
 whose kernel already has the FIN (TCP_INFO says CLOSE_WAIT), sends a QUIT, reads the answer, and now and
 then gets ECONNRESET in place of the end of file.
@@ -11,7 +12,7 @@ Control: the server calls close before it exits.
 import os
 import socket
 
-from ends import ADDRESS, LISTENER, PORT, attempt, chat, run
+from rig.ends import ADDRESS, LISTENER, PORT, attempt, chat, run
 
 
 def server(s, trigger):

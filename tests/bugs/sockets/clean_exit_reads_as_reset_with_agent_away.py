@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """While the agent is frozen, a server reads everything, answers, and exits without calling close. Half a
 second later its client sends a QUIT (or a TLS close_notify), reads the answer, and gets ECONNRESET in place
 of the end of file. Nobody has forked or migrated.
@@ -11,7 +12,7 @@ Control: the agent runs.
 import os
 import time
 
-from ends import attempt, meet, outside, run
+from rig.ends import SIDE, attempt, meet, outside, run
 
 
 def server(s, trigger):
@@ -24,6 +25,7 @@ def server(s, trigger):
 
 def client(s, trigger):
     meet()
+    SIDE.recv(1)  # until the server has exited
     time.sleep(0.5)
     said = f"send {attempt(s.send, b'QUIT')}, recv {attempt(s.recv, 100)}, recv {attempt(s.recv, 100)}"
     outside("lab", "resume", "host0")

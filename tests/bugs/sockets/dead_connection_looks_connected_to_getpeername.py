@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """half a second after its peer has died on unread ring bytes, getpeername, which pools use as a check,
 still says that the socket is connected. On TCP it gives ENOTCONN.
 
@@ -9,7 +10,7 @@ import os
 import socket
 import time
 
-from ends import attempt, meet, run
+from rig.ends import SIDE, attempt, meet, run
 
 
 def server(s, trigger):
@@ -20,6 +21,7 @@ def server(s, trigger):
 def client(s, trigger):
     s.send(b"abc")
     meet()
+    SIDE.recv(1)  # until the server has exited
     time.sleep(0.5)
     if not trigger:
         s.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)

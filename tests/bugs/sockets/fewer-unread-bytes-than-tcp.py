@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """After bulk traffic a connection on rings takes about 5 MiB unread, where TCP's takes far more. So two
 programs that both write before they read, and work on TCP, wait for each other for ever.
 
@@ -9,7 +10,7 @@ Control: the last messages have 3 MiB.
 
 import socket
 
-from ends import meet, run, within
+from rig.ends import meet, run, within
 
 
 SIZE = 8 << 20

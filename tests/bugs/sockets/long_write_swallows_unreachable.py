@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A long blocking send is under way when its peer migrates, goes silent and loses its route. The connection
 times out with EHOSTUNREACH. The send returns short, and the next recv gives a clean end of file: the error
 is never seen.
@@ -11,7 +12,7 @@ import socket
 import threading
 import time
 
-from ends import SIDE, attempt, meet, outside, run
+from rig.ends import SIDE, attempt, meet, outside, run
 
 
 def server(s, trigger):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """recvmsg(MSG_PEEK | MSG_WAITALL) with several buffers returns short, with no signal, error or end of file,
 although all the bytes have arrived. It happens when the bytes lie partly in the ring and partly on TCP, as
 when a write spills.
@@ -9,7 +10,7 @@ Control: one buffer of the same total size.
 import socket
 import time
 
-from ends import meet, run
+from rig.ends import meet, run
 
 
 def server(s, trigger):

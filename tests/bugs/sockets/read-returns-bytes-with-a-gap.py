@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """With several threads reading one socket, a single read returns bytes that are not consecutive in the
 stream. So workers that each take whole fixed-size records get torn ones. On TCP a read holds the socket's
 lock, and its bytes are consecutive.
@@ -11,7 +12,7 @@ import socket
 import struct
 import threading
 
-from ends import meet, run
+from rig.ends import meet, run
 
 
 BURSTS, NUMBERS, RECORD, BATCH = 150, 140000, 1000, 1000

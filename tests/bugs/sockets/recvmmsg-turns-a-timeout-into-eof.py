@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A connection that times out (here by keepalive, while its peer is paused) during recvmmsg ends with a
 clean end of file. No call ever gives the error, so the truncated stream looks complete.
 
@@ -10,7 +11,7 @@ import socket
 import struct
 import time
 
-from ends import meet, outside, run, within
+from rig.ends import meet, outside, run, within
 
 
 def keep_alive(s, probes):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A server restarts (by exec) on an unread request, and its client gets ECONNRESET and dials again on the
 same descriptor. The connect succeeds, but the healthy new connection reads a clean end of file in place of
 the server's answer, and writes give EPIPE.
@@ -12,7 +13,7 @@ import struct
 import sys
 import time
 
-from ends import ADDRESS, LISTENER, PORT, attempt, meet, run
+from rig.ends import ADDRESS, LISTENER, PORT, attempt, meet, run
 
 
 def dial(address):

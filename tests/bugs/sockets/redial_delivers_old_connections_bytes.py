@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """After a reset, a client dials again on the same descriptor, and reads the OLD connection's unread bytes
 as the new one's answer.
 
@@ -13,7 +14,7 @@ import socket
 import struct
 import time
 
-from ends import ADDRESS, LISTENER, PORT, attempt, meet, run
+from rig.ends import ADDRESS, LISTENER, PORT, attempt, meet, run
 
 
 def dial(address):

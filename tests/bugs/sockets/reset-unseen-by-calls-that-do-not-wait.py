@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A second after `ss -K` has reset a connection, a check by recv(MSG_PEEK | MSG_DONTWAIT) finds it alive,
 writes on the destroyed socket succeed, and the peer receives them.
 
@@ -9,7 +10,7 @@ import select
 import socket
 import time
 
-from ends import attempt, meet, outside, run
+from rig.ends import attempt, meet, outside, run
 
 
 def server(s, trigger):

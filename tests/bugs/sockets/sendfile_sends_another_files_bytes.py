@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A thread is blocked in sendfile to a slow peer. Another thread closes the FILE, as a cache of open files
 does at an eviction, and opens a different one. The kernel holds the file for the whole call. Nearwire sends
 the rest from the other file, and reports success.
@@ -10,7 +11,7 @@ import os
 import threading
 import time
 
-from ends import attempt, meet, run
+from rig.ends import attempt, meet, run
 
 
 SIZE = 16 << 20

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A request that fits a pipe on TCP does not fit on rings, so a program that splices it whole hangs for
 ever.
 
@@ -13,7 +14,7 @@ import os
 import socket
 import time
 
-from ends import run, within
+from rig.ends import run, within
 
 
 def server(s, trigger):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """splice(socket -> pipe, SPLICE_F_NONBLOCK) sleeps for ever in write() to the program's own pipe.
 
 A relay splices what a client uploads into an empty blocking pipe and then drains the pipe, as HAProxy does.
@@ -13,7 +14,7 @@ import socket
 import threading
 import time
 
-from ends import ADDRESS, PLAIN, PORT, SIDE, run
+from rig.ends import ADDRESS, PLAIN, PORT, SIDE, run
 
 
 SIZE, CONNECTIONS = 50002, 4

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """Bytes that are spliced from a ring into a pipe with O_DIRECT are dropped by short reads, with no error.
 
 Control: a pipe without O_DIRECT.
@@ -7,7 +8,7 @@ Control: a pipe without O_DIRECT.
 import os
 import time
 
-from ends import meet, run
+from rig.ends import meet, run
 
 
 def server(s, trigger):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """TCP_INQ says 0 although the peer's FIN has arrived, so an edge-triggered loop never sees the end of file.
 
 The kernel gives 1 there, "so that the program reads on". A loop that trusts it, as gRPC's does, waits for
@@ -13,7 +14,7 @@ import socket
 import struct
 import time
 
-from ends import attempt, meet, run
+from rig.ends import attempt, meet, run
 
 
 TCP_INQ = 36

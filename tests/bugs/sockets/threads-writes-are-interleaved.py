@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """Blocking sends of 256 KiB or more from several threads are mixed into each other, although the send
 buffer has room for all of them. TCP holds the socket's lock throughout a send that need not wait, so each
 message arrives whole. It also happens to a peer on another host, where no ring is ever used.
@@ -9,7 +10,7 @@ Control: messages of 200 KiB.
 import socket
 import threading
 
-from ends import ADDRESS, PORT, meet, outside, run
+from rig.ends import ADDRESS, PORT, meet, outside, run
 
 
 CONNECTIONS, SO_SNDBUFFORCE = 40, 32

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A client with TCP_USER_TIMEOUT goes on writing to a peer whose VM is paused. On TCP it gets an error after
 the time-out. On rings its bytes count as acknowledged, so it gets none until the ring is full.
 
@@ -8,7 +9,7 @@ Control: the VM is migrated first, so that the bytes take TCP.
 import socket
 import time
 
-from ends import SIDE, attempt, meet, outside, run
+from rig.ends import SIDE, attempt, meet, outside, run
 
 
 def server(s, trigger):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """recv(MSG_WAITALL) has part of a message from the ring when the peer migrates. The peer then goes silent
 and its route is withdrawn, so the connection times out with EHOSTUNREACH. The program gets the part and
 then a clean end of file, and never an error.
@@ -8,7 +9,7 @@ Control: no MSG_WAITALL.
 
 import socket
 
-from ends import SIDE, meet, outside, run, within
+from rig.ends import SIDE, meet, outside, run, within
 
 
 def server(s, trigger):

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Status: fixed
 """A blocking send(MSG_ZEROCOPY) that has to wait for room is reported complete while the kernel still needs
 its pages. The program reuses the buffer, as it may, and the peer silently receives the new contents in
 place of the old. No fault is needed.
@@ -13,7 +14,7 @@ import socket
 import struct
 import time
 
-from ends import attempt, run
+from rig.ends import attempt, run
 
 
 SO_ZEROCOPY, MSG_ZEROCOPY, SENDS = 60, 0x4000000, 4

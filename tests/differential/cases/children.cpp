@@ -50,7 +50,8 @@ bool can_see(std::string_view secret) {
   std::ifstream maps("/proc/self/maps");
   const int memory = must(open("/proc/self/mem", O_RDONLY), "open");
   for (std::string line; std::getline(maps, line);) {
-    if (line.find("nearwire-channel") == std::string::npos) continue;
+    if (line.find("nearwire-channel") == std::string::npos && line.find("/dev/dax") == std::string::npos)
+      continue;
     const uint64_t start = std::stoull(line, nullptr, 16);
     std::string bytes(std::stoull(line.substr(line.find('-') + 1), nullptr, 16) - start, '\0');
     must(pread(memory, bytes.data(), bytes.size(), static_cast<off_t>(start)), "pread");
@@ -193,7 +194,7 @@ CASE(Child, AndItsProgramAndItsSiblingShareOnePosition) {
   sibling.go();
   EXPECT_TAKES(a, "two ");
   EXPECT_EQ(take(b, 100), "four");
-  expect_both_ways(a, b);
+  expect_rings_unless_rebuilt(a, b);
 }
 
 CASE(Child, ThatReadsEverythingLeavesItsParentTheEdge) {
@@ -467,7 +468,7 @@ CASE(ChildOfUnread, AndItsProgramAndItsSiblingShareOnePosition) {
   sibling.go();
   EXPECT_TAKES(a, "two ");
   EXPECT_EQ(take(b, 100), "four");
-  expect_both_ways(a, b);
+  expect_rings_unless_rebuilt(a, b);
 }
 
 CASE(ChildOfUnread, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {

@@ -1,4 +1,5 @@
 // How much a socket takes, when it looks writable, and what a writer may wait for.
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -166,6 +167,29 @@ HUGE_CASE(FlowControl, ABulkStreamComesBackForASlowReader) {
 HUGE_CASE(FlowControl, ABulkStreamComesBackForAReaderThatStalls) {
   const std::jthread reader = sink_of(b, 2 << 20, 40ms, MSG_WAITALL);
   expect_return_to_ring(a, write_zeros, 16 << 20);
+}
+
+// The two share a core, and nothing preempts them. So the reader runs only if the writer gives way.
+CASE(FlowControl, AWriterGivesWayToItsReaderBeforeItSpills) {
+  constexpr size_t kRing = 16'384;
+  set_option(a, TCP_NOTSENT_LOWAT, kRing, IPPROTO_TCP);
+  std::jthread([&] {
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(sched_getcpu(), &one);
+    must(sched_setaffinity(0, sizeof one, &one), "sched_setaffinity");
+    const sched_param lowest{1};
+    must(sched_setscheduler(0, SCHED_FIFO, &lowest), "sched_setscheduler");
+    const std::jthread reader = sink_of(b, 65'536);
+    const auto stays_on_ring = [&] {
+      usleep(20'000);
+      const uint64_t before = ring_bytes_written();
+      put_at_once(a, std::string(2 * kRing, 0));
+      return ring_bytes_written() - before == 2 * kRing;
+    };
+    EXPECT_TRUE(eventually([&] { return stays_on_ring() || run.state != State::kRings; }));
+    shutdown(a, SHUT_WR);
+  }).join();
 }
 
 // The kernel doubles each size. Half as much again allows for its rounding to whole packets.

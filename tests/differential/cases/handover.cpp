@@ -70,7 +70,7 @@ CASE(Passing, SocketLivesOnInTheMessage) {
   put(a, "!");
   const int received = receive_descriptor(path.b);
   EXPECT_EQ(take(received, 100), "hello world!");
-  expect_both_ways(a, received);
+  expect_rings_unless_rebuilt(a, received);
 }
 
 HEAVY_CASE(Passing, ToItselfAfterALongTimeMakesADuplicate) {

@@ -18,7 +18,7 @@ void expect_heir_sees_bytes(int a, int b, int heirs_b,
   put_at_once(gate.a, "\n");
   ASSERT_EQ(mask(a, kIn, 10'000), kIn);
   EXPECT_TAKES(a, "hello");
-  expect_both_ways(a, b);
+  expect_rings_unless_rebuilt(a, b);
 }
 
 [[noreturn]] void run_shell(const char* command) {

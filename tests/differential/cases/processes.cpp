@@ -31,7 +31,7 @@ class Echo {
 void expect_echoed(int a, int b) {
   EXPECT_TAKES(a, "hello");
   EXPECT_EQ(take(b, 100), " world");
-  expect_both_ways(a, b);
+  expect_rings_unless_rebuilt(a, b);
 }
 
 void expect_exec_continues(int a, int b, const char* program, char** environment) {

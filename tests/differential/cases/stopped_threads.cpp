@@ -8,6 +8,7 @@
 #include <sys/user.h>
 #include <sys/wait.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 #include <vector>
@@ -18,6 +19,14 @@ namespace nearwire::differential {
 namespace {
 
 using namespace std::chrono_literals;
+
+bool is_in_shared_memory(pid_t thread, uint64_t address) {
+  std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
+  for (std::string range, rights, rest; maps >> range >> rights && std::getline(maps, rest);) {
+    if (address < std::stoull(range.substr(range.find('-') + 1), nullptr, 16)) return rights.ends_with('s');
+  }
+  return false;
+}
 
 // Makes a call in a thread of its own, which a tracer stops as it enters a system call for the `nth` time.
 // Since a fork ends rings, make this before the connection.
@@ -61,12 +70,14 @@ class StoppedCall {
   };
 
   // The guest also talks to its agent and waits for its locks. A thread that is stopped there holds up the
-  // others.
-  static bool is_step(const user_regs_struct& call) {
+  // others. Of its waits on a ring, only one with no timer counts. Between two kernels its futex is private.
+  static bool is_step(pid_t thread, const user_regs_struct& call) {
     constexpr int kAbovePrograms = 100;             // and below the guest's descriptors
     if (call.orig_rax == SYS_accept4) return true;  // which is made on a private copy
-    return call.orig_rax == SYS_futex ? static_cast<int>(call.rsi) == FUTEX_WAIT
-                                      : static_cast<int>(call.rdi) < kAbovePrograms;
+    if (call.orig_rax != SYS_futex) return static_cast<int>(call.rdi) < kAbovePrograms;
+    const auto kind = static_cast<int>(call.rsi);
+    return call.r10 == 0 &&
+           (kind == FUTEX_WAIT || (kind == FUTEX_WAIT_PRIVATE && is_in_shared_memory(thread, call.rdi)));
   }
 
   void trace(long number, int nth) {
@@ -81,7 +92,7 @@ class StoppedCall {
       ptrace(PTRACE_GETREGS, thread, 0, &registers);
       const bool is_entry = static_cast<long>(registers.rax) == -ENOSYS;
       const bool is_wanted = is_entry && static_cast<long>(registers.orig_rax) == number;
-      if (is_wanted && is_step(registers) && --nth == 0) break;
+      if (is_wanted && is_step(thread, registers) && --nth == 0) break;
       ptrace(PTRACE_SYSCALL, thread, 0, 0);
     }
     shared_->is_stopped = nth == 0;
@@ -178,7 +189,7 @@ HUGE_CASE(StoppedRead, LeavesNoDescriptorToAChildForkedAfterTheClose) {
 
 // A thread that has slept for long, beside another that has, sleeps on with no timer.
 HUGE_CASE(StoppedRead, IsWokenThoughOtherThreadsWaitOnItsSocket) {
-  StoppedCall reader(SYS_futex, 2);
+  StoppedCall reader(SYS_futex);
   const Pair idle = new_pair();
   const auto [own, peer] = new_pair();
   std::vector<std::jthread> others;

@@ -73,6 +73,11 @@ std::string pattern(size_t size, uint64_t offset) {
   return bytes;
 }
 
+unsigned hang_seconds() {
+  const char* given = getenv("NEARWIRE_HANG_SECONDS");
+  return given != nullptr ? std::stoi(given) : 30;
+}
+
 bool eventually(const std::function<bool()>& condition, std::chrono::milliseconds limit) {
   const auto deadline = std::chrono::steady_clock::now() + limit;
   while (!condition()) {

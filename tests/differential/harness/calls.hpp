@@ -52,8 +52,12 @@ char* edge_of_memory();
 // The bytes from `offset` on of an endless stream that repeats at no power of two.
 std::string pattern(size_t size, uint64_t offset = 0);
 
+// A case that takes longer has hung. An emulated machine, which is many times slower, sets
+// NEARWIRE_HANG_SECONDS.
+unsigned hang_seconds();
+
 // Tries `condition` until it holds. False if it never did within `limit`.
 bool eventually(const std::function<bool()>& condition,
-                std::chrono::milliseconds limit = std::chrono::seconds(10));
+                std::chrono::milliseconds limit = std::chrono::seconds(hang_seconds() / 3));
 
 }  // namespace nearwire::differential

@@ -11,11 +11,6 @@ namespace nearwire::differential {
 namespace {
 
 constexpr int kFailed = 255;  // any other exit status of a run is its number of steps
-// A case that takes longer has hung. An emulated machine, which is many times slower, sets the variable.
-unsigned hang_seconds() {
-  const char* given = getenv("NEARWIRE_HANG_SECONDS");
-  return given != nullptr ? std::stoi(given) : 30;
-}
 
 constexpr std::array kStates = {
     std::pair{State::kKernel, "kernel"},   std::pair{State::kTcp, "tcp"},

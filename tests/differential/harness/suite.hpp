@@ -92,8 +92,10 @@ void warm_up(int one, int other);
 // The same with a peer in another process, which sends each byte back.
 void warm_up_with_echo(int socket);
 
-// The same exchange, for a connection that has changed hands and so stays on TCP.
+// The same exchange, for a connection that must stay on TCP.
 void expect_both_ways(int one, int other);
+// For one that has changed hands, and has one holder again. Only a hand-back keeps it on TCP.
+void expect_rings_unless_rebuilt(int one, int other);
 
 // Traffic for long enough that the connection would be back on rings, if it were allowed to be.
 void keep_busy(int a, int b);

@@ -244,7 +244,7 @@ void ask(const AskerOptions& options) {
   std::latch ready(static_cast<ptrdiff_t>(options.threads));
   for (Asker& asker : askers) {
     std::thread(or_exit, [&] {
-      asker.touch_all();
+      if (!options.cold) asker.touch_all();
       ready.count_down();
       asker.run(orders);
     }).detach();

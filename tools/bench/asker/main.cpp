@@ -17,8 +17,11 @@ void define_options(CLI::App& app, AskerOptions& options) {
   app.add_option("--address", options.addresses, "The server's; connections go to several in turn")
       ->required();
   app.add_option("--port", options.port, "The server's");
-  app.add_option("--protocol", options.protocol, "http-close makes a connection for each request")
-      ->check(CLI::IsMember({"echo", "redis", "memcached", "http", "http-close"}));
+  app.add_option("--protocol", options.protocol,
+                 "http-close makes a connection for each request. A service answers a body, whose size is "
+                 "drawn up to --size, with all but its first byte")
+      ->check(CLI::IsMember(
+          {"echo", "redis", "memcached", "http", "http-close", "http-service", "framed-service"}));
   app.add_option("--io", options.io, "Calls that move the bytes")
       ->check(CLI::IsMember({"read", "readv", "recvmsg", "sendfile", "splice"}));
   app.add_option("--wait", options.wait, "Call that waits")
@@ -35,6 +38,7 @@ void define_options(CLI::App& app, AskerOptions& options) {
                  "Replace each connection after 1 to so many requests; 0: never");
   app.add_option("--work-us", options.work_us, "Microseconds of computing for each request")
       ->check(CLI::Range(0, 1'000'000));
+  app.add_flag("--cold", options.cold, "Do not use each connection a few times before being ready");
   app.add_option(
          "--answer", options.answer,
          "Be the echo server. `loops` has an event loop in each thread; the others serve each connection "

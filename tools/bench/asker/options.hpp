@@ -21,6 +21,7 @@ struct AskerOptions {
   size_t connections = 1;
   size_t lifetime = 0;
   int64_t work_us = 0;
+  bool cold = false;
   std::string answer;
   size_t processes = 1;
   std::vector<std::string> own_command;  // all the words that started this program

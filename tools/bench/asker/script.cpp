@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/files.hpp"
+#include "bench/asker/frame.hpp"
+#include "larkspur/message.hpp"
 #include "larkspur/random.hpp"
 
 namespace nearwire::bench {
@@ -10,7 +12,8 @@ namespace {
 
 constexpr size_t kValues = 256;
 constexpr size_t kStride = 61;  // between the starts of two values
-constexpr size_t kTextsPerValue = 3;
+
+constexpr size_t kServiceCalls = 2048;
 
 }  // namespace
 
@@ -18,7 +21,10 @@ Script::Script(const AskerOptions& options) {
   larkspur::Random random(options.seed);
   payload_.resize(std::max(options.size, options.reply_size) + (kValues + 1) * kStride);
   for (char& byte : payload_) byte = static_cast<char>(random.next());
-  texts_.reserve(kValues * kTextsPerValue);  // so that none moves
+  if (options.protocol.ends_with("-service")) {
+    add_service_calls(options);
+    return;
+  }
 
   const size_t size = options.size;
   for (size_t key = 0; key < kValues; ++key) {
@@ -44,8 +50,24 @@ Script::Script(const AskerOptions& options) {
   }
 }
 
+// The bodies have the sizes of Larkspur's typical mix.
+void Script::add_service_calls(const AskerOptions& options) {
+  const larkspur::Codec sizes({.seed = options.seed, .mix = larkspur::Mix::kTypical});
+  for (size_t call = 0; call < kServiceCalls; ++call) {
+    const size_t size = std::min<size_t>(options.size, sizes.header(larkspur::Kind::kRequest, call, 0).size);
+    const std::string_view body = payload().substr(call * (kValues * kStride / kServiceCalls), size);
+    if (options.protocol == "framed-service") {
+      exchanges_.push_back({keep(framed(body)), keep(framed(body.substr(1)))});
+    } else {
+      const std::string head =
+          fmt::format("POST / HTTP/1.1\r\nHost: shop\r\nContent-Length: {}\r\n\r\n", size);
+      exchanges_.push_back({keep(head + std::string(body)), body.substr(1)});
+    }
+  }
+}
+
 const Exchange& Script::exchange(uint16_t port, uint64_t count) const {
-  return exchanges_[larkspur::mix(port, count) % kValues];
+  return exchanges_[larkspur::mix(port, count) % exchanges_.size()];
 }
 
 void Script::write_site(const std::string& folder) const {

@@ -1,6 +1,7 @@
 // What the asker says and must hear, for each protocol.
 #pragma once
 
+#include <deque>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,10 +33,11 @@ class Script {
   void write_site(const std::string& folder) const;
 
  private:
+  void add_service_calls(const AskerOptions& options);
   std::string_view keep(std::string text);
 
   std::string payload_;
-  std::vector<std::string> texts_;
+  std::deque<std::string> texts_;
   std::vector<Exchange> preparation_;
   std::vector<Exchange> exchanges_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "lab/agents.hpp"
+#include "lab/hypervisor/checkpoint.hpp"
 #include "lab/hypervisor/parting.hpp"
 #include "lab/network.hpp"
 
@@ -52,6 +53,17 @@ void Move::begin(Host to) {
     ++record.moves;
     lab_.save(vm_, record);
   }
+  if (options_.criu) {
+    frozen_at_ = Clock::now();
+    report_.copy_ms = timed([&] { dump_and_restore(lab_, vm_, from, to); });
+  } else {
+    seal_and_part(from, to);
+  }
+  if (options_.blackout_ms > 0) black_out();
+  report_.link_ms = timed([&] { commit(from, to); });
+}
+
+void Move::seal_and_part(Host from, Host to) {
   if (options_.freeze_first) freeze();
   report_.depart_ms = timed([&] { Agent(lab_, from).depart(vm_, to); });
   if (options_.freeze_first) {
@@ -64,8 +76,6 @@ void Move::begin(Host to) {
     lab_.running(vm_);
     report_.copy_ms = timed([&] { static_cast<Parted&>(report_) = part_memory(cgroup_); });
   }
-  if (options_.blackout_ms > 0) black_out();
-  report_.link_ms = timed([&] { commit(from, to); });
 }
 
 void Move::freeze() {

@@ -25,6 +25,7 @@ class Move {
   [[nodiscard]] const MigrationReport& report() const { return report_; }
 
  private:
+  void seal_and_part(Host from, Host to);
   void freeze();
   void black_out() const;
   void commit(Host from, Host to);

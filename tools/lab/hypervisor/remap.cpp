@@ -19,6 +19,7 @@
 #include "base/netns.hpp"
 #include "base/passing.hpp"
 #include "lab/wait.hpp"
+#include "protocol/wire/backstop.h"
 
 extern "C" const std::byte nearwire_batch_code[], nearwire_batch_code_end[];
 
@@ -42,7 +43,8 @@ struct Operands {
   uint64_t byte;
 };
 
-constexpr Call kSocketCall{SYS_socket, {AF_UNIX, SOCK_SEQPACKET}};
+// Not SOCK_SEQPACKET, whose reader can be told of the end ahead of the last message.
+constexpr Call kSocketCall{SYS_socket, {AF_UNIX, SOCK_STREAM}};
 
 constexpr uint64_t kOperandsAt = 4096;
 constexpr uint64_t kStepsAt = kOperandsAt + sizeof(Operands);
@@ -94,7 +96,7 @@ class Listener {
   explicit Listener(pid_t thread) {
     const base::Descriptor netns = base::open_file(fmt::format("/proc/{}/ns/net", thread), O_RDONLY);
     socket_.reset(base::in_netns(netns.get(), [] {
-      return base::check(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "making a socket");
+      return base::check(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "making a socket");
     }));
     auto* generic = reinterpret_cast<sockaddr*>(&address);
     base::check(bind(socket_.get(), generic, sizeof(sa_family_t)), "binding a socket");
@@ -185,7 +187,8 @@ std::vector<Call> mapping_calls(const Mapping& mapping, uint64_t memfd) {
 std::vector<Step> steps_for(const std::vector<Mapping>& mappings, uint64_t operands, socklen_t address_size) {
   constexpr uint64_t kSocket = 0;
   constexpr uint64_t kMemfd = 1;
-  std::vector<Step> steps{{{SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}},
+  // The kernel copies the first 64 descriptors before it closes them, and the backstop hears those closes.
+  std::vector<Step> steps{{{SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE, BACKSTOP_HYPERVISORS_CLOSE}}},
                           {kSocketCall},
                           {connect_call(kSocket, operands, address_size)}};
   for (const Mapping& mapping : mappings) {

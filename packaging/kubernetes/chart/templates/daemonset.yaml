@@ -27,6 +27,16 @@ spec:
             privileged: true
           volumeMounts:
             - {name: files, mountPath: /node}
+        {{- if .Values.node.backstop }}
+        - name: backstop
+          {{- include "nearwire.image" . | nindent 10 }}
+          # Where the hook cannot be had, the agent runs without it.
+          command: [sh, -c, "nearwire backstop attach || true"]
+          securityContext:
+            privileged: true
+          volumeMounts:
+            - {name: bpf, mountPath: /sys/fs/bpf}
+        {{- end }}
         {{- if .Values.node.configureContainerd }}
         - name: configure-containerd
           {{- include "nearwire.image" . | nindent 10 }}
@@ -75,7 +85,14 @@ spec:
             - {name: cgroups, mountPath: /sys/fs/cgroup, readOnly: true}
             # For pods that the CNI plugin registers, which names their namespaces by these files.
             - {name: namespaces, mountPath: /run/netns, mountPropagation: HostToContainer}
+            {{- if .Values.node.backstop }}
+            - {name: bpf, mountPath: /sys/fs/bpf}
+            {{- end }}
       volumes:
+        {{- if .Values.node.backstop }}
+        - name: bpf
+          hostPath: {path: /sys/fs/bpf, type: Directory}
+        {{- end }}
         - name: files
           hostPath: {path: {{ .Values.node.folder | quote }}, type: DirectoryOrCreate}
         - name: state

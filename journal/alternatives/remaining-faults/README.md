@@ -1,0 +1,23 @@
+# Trials for the faults that remain
+
+No cure here is in the product. Each entry has the results.
+
+| File | What it tries | Entry |
+|---|---|---|
+| `tcp_splice_read.patch` | A hook that only splices from TCP pay for. It applies to commit `199d09e3` | [The backstop](../../backstop.md#hooks-for-splice-and-execve) |
+| `by_descriptor.sh` | Passing the library to the next program as an open file | [The uninstall](../../bugs/uninstall_outlasts_held_start.md) |
+| `maps.py` | Watching for a late map, and keeping one out | [A late map](../../bugs/late_map_sends_bytes_round_ring.md) |
+| | A map that feeds a reset socket | [Added bytes](../../added-and-dropped-bytes.md) |
+| `unannounced.py` | A longer wait for a missing VM, and an earlier announcement | [The unannounced VM](../../bugs/unannounced_vm_is_reset_in_a_pause.md) |
+| `idle_mesh.py` | What the look for stalled readers costs the agent | [Keepalive](../../bugs/keepalive_ends_request_to_paused_peer.md) |
+
+As root, from the repository's top:
+
+```sh
+export PYTHONPATH=$PWD/tests/support NEARWIRE=$PWD/build/bin/nearwire NEARWIRE_LAB=trial
+cd journal/alternatives/remaining-faults
+./by_descriptor.sh
+./maps.py; ./maps.py plain
+./unannounced.py early 1400
+./idle_mesh.py 18
+```

@@ -1,0 +1,14 @@
+# Keepalive ends a request to a paused peer after a fork
+
+**Found by.** A model, as an independent tester of [the fix for such requests](keepalive_ends_request_to_paused_peer.md). This is a case that the fix does not reach.
+
+**How it showed.** A client with nine threads forked every few seconds, and its keepalive gave up after 5 s. Eight of its connections got `ETIMEDOUT` in a pause of 6.5 s.
+The same client lost none when it started commands by `vfork`, or none at all. No byte was wrong.
+
+**Cause.** A fork seals the rings, and waits until the agent has set the reader's socket to reset on close. The socket then leaves its slot with nothing in flight.
+The agent reports stalls only for running rings, and a socket with no slot has no last byte to resend. Any other seal before the resend should act alike.
+
+**Not fixed.** A fork could resend the last byte of every socket with keepalive whose ring is unread. But before a probe has gone unanswered, a paused reader looks like one that has yet to run.
+So each fork of a busy Redis would make many readers copy their bytes out of frozen rings. We did not build or measure that.
+
+**Test.** `tests/bugs/sockets/keepalive_ends_request_after_fork_in_pause.py`. On plain TCP the connection outlasts the pause.

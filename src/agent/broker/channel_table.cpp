@@ -1,0 +1,501 @@
+#include "agent/broker/channel_table.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using wire::Reason;
+
+constexpr std::chrono::seconds kTick{1};
+constexpr std::chrono::seconds kSlowTick{5};
+// After so many slow ticks, a pool that nobody has written gives up its pages, and a channel that has had no
+// connection is dropped.
+constexpr uint32_t kSlowTicksIdle = 3;
+// Where processes are many, each pair has so few connections that it is often without one for a while.
+constexpr uint32_t kSlowTicksInCrowd = 24;
+constexpr size_t kAuditsInSlowTick = 128;
+// So few cost a host little, and a quiet connection's rare messages arrive sooner on rings.
+constexpr size_t kChannelsForAnyPace = 256;
+
+std::pair<const Vm*, const Vm*> vms_of(const HeldChannel::Ends& ends) {
+  return std::minmax({&ends[0].party->vm, &ends[1].party->vm});
+}
+
+template <typename Key>
+void count_down(std::map<Key, size_t>& counts, const std::type_identity_t<Key>& key) {
+  if (--counts[key] == 0) counts.erase(key);
+}
+
+// What the memory cgroups of the two processes leave for their channels.
+int64_t room_in_groups(const HeldChannel::Ends& ends) {
+  return std::min(ends[0].party->memory_group->room(), ends[1].party->memory_group->room());
+}
+
+// The same for growth, which leaves an eighth of each group's part to new channels.
+int64_t room_to_grow_in_groups(const HeldChannel::Ends& ends) {
+  const auto room_in = [](MemoryGroup& group) {
+    const int64_t room = group.room();  // which brings the capacity up to date
+    return room - group.share()->quota->capacity / 8;
+  };
+  return std::min(room_in(*ends[0].party->memory_group), room_in(*ends[1].party->memory_group));
+}
+
+// A channel is shared by the connections that fall to its two processes, so this one stands for as many. The
+// more they are, the likelier it also is that some are far busier.
+size_t longest_gap_for_channel(const wire::Offer& offer, const Vm& peer) {
+  const size_t company = offer.siblings / std::max<size_t>(peer.parties.size(), 1);
+  return wire::Offer::kGapForChannel * (1 + company * company);
+}
+
+bool would_pay_for_channel(const wire::Offer& offer, const Vm& peer) {
+  return offer.gap <= longest_gap_for_channel(offer, peer);
+}
+
+}  // namespace
+
+ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
+                           const to_local::Line& local, std::chrono::seconds probe_interval,
+                           const LeaseSigner& signer, Unplaced unplaced)
+    : commons_{loop, totals, signer, Errands(loop, ChannelFile::most()), local},
+      memory_(std::move(memory)),
+      unplaced_(std::move(unplaced)),
+      ticking_(loop, channels_),
+      probing_(loop, channels_),
+      // A guest may still hold channels of an earlier agent, or of another host's.
+      next_id_(uint64_t{std::random_device()()} << 31),
+      timer_(loop, Clock::time_point::max()),
+      probe_interval_(probe_interval),
+      shortest_probe_interval_(kSlowTick) {}
+
+bool ChannelTable::has_room_for(const HeldChannel::End& one, const HeldChannel::End& other) {
+  return find_with_room({one, other}) != nullptr || find_with_room({other, one}) != nullptr ||
+         affordable_floor({other, one});
+}
+
+bool ChannelTable::is_too_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) const {
+  if (channels_.size() < kChannelsForAnyPace || would_pay_for_channel(offer, peer)) return false;
+  const auto found = by_party_.find(&party);
+  return found == by_party_.end() || !found->second.count_by_peer.contains(&peer);
+}
+
+void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
+  HeldChannel::Ends ends{{{parties[0], pair[0].lane}, {parties[1], pair[1].lane}}};
+  // An adopted channel keeps the sides that an earlier agent chose, so both orders are tried.
+  HeldChannel* channel = find_with_room(ends);
+  if (channel == nullptr) {
+    std::swap(ends[0], ends[1]);
+    std::swap(pair[0], pair[1]);
+    channel = find_with_room(ends);
+  }
+  const bool is_worth_one =
+      channels_.size() < kChannelsForAnyPace || (would_pay_for_channel(pair[0], ends[1].party->vm) &&
+                                                 would_pay_for_channel(pair[1], ends[0].party->vm));
+  if (channel == nullptr && is_worth_one) channel = make(ends);
+  if (channel != nullptr) return channel->admit(pair);
+  for (const int side : {0, 1}) {
+    is_worth_one ? ends[side].party->refuse(pair[side], Reason::kBudget)
+                 : refuse_as_quiet(*ends[side].party, pair[side], ends[1 - side].party->vm);
+  }
+}
+
+void ChannelTable::refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) {
+  party.tell(wire::Refuse{.reason = static_cast<uint32_t>(Reason::kTooQuiet),
+                          .token = offer.token,
+                          .longest_gap = longest_gap_for_channel(offer, peer)});
+}
+
+HeldChannel* ChannelTable::find_with_room(const HeldChannel::Ends& ends) {
+  const auto found = by_ends_.find(ends);
+  if (found == by_ends_.end()) return nullptr;
+  const auto newest =
+      std::find_if(found->second.rbegin(), found->second.rend(), std::mem_fn(&HeldChannel::make_room));
+  return newest != found->second.rend() ? *newest : nullptr;
+}
+
+// A process can map only so many channels. One VM leaves a fifth of those that others have not taken.
+bool ChannelTable::may_have_another(const Party& party, const Vm& peer) const {
+  const auto found = by_party_.find(&party);
+  if (found == by_party_.end() || !found->second.count_by_peer.contains(&peer)) return true;
+  const int64_t unused = int64_t{wire::kMostChannels} - std::ssize(found->second.channels);
+  return std::cmp_less(found->second.count_by_peer.at(&peer), 4 * unused);
+}
+
+// Channels multiply with one side's processes and lanes. That side's are the new ones, with fewer channels,
+// and it pays: a client cannot spend a server's share.
+int ChannelTable::founder_of(const HeldChannel::Ends& ends) const {
+  const auto rank = [this](const HeldChannel::End& end) {
+    const auto found = by_party_.find(end.party);
+    const bool has_lane = found != by_party_.end() && found->second.count_by_lane.contains(end.lane);
+    return std::pair(has_lane ? found->second.count_by_lane.at(end.lane) : 0,
+                     end.party->vm.founding_memory->held.load());
+  };
+  return rank(ends[1]) < rank(ends[0]) ? 1 : 0;
+}
+
+// Whole blocks may take three eighths of the budget, or an eighth of what a memory cgroup allows, and a VM's
+// first few channels have them in any case. The channels of a host with thousands of them, which mostly carry
+// one connection each, start from seeds.
+Pool::Floor ChannelTable::floor_for(const HeldChannel::Ends& ends) const {
+  constexpr int64_t kBytes = Pool::bytes_of(Pool::Floor::kBlocks);
+  const auto has_plenty = [](const HeldChannel::End& end) {
+    MemoryGroup& group = *end.party->memory_group;
+    return 7 * (group.share()->held + kBytes) < group.room();
+  };
+  const auto has_few = [this](const HeldChannel::End& end) {
+    return end.party->vm.founding_memory->held <= memory_->capacity / 512;
+  };
+  const bool are_few =
+      (std::ssize(channels_) * kBytes < memory_->capacity / 8 * 3 || std::ranges::all_of(ends, has_few)) &&
+      memory_->free() > 4 * kBytes;
+  return are_few && std::ranges::all_of(ends, has_plenty) ? Pool::Floor::kBlocks : Pool::Floor::kSeed;
+}
+
+std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::Ends& ends) const {
+  for (const int side : {0, 1}) {
+    if (!may_have_another(*ends[side].party, ends[1 - side].party->vm)) return std::nullopt;
+  }
+  const Vm& vm = ends[founder_of(ends)].party->vm;
+  const int64_t room =
+      std::min(vm.founding_memory->room() - HeldChannel::kFirstControlBytes, room_in_groups(ends));
+  const Pool::Floor floor =
+      room < Pool::bytes_of(Pool::Floor::kBlocks) ? Pool::Floor::kSeed : floor_for(ends);
+  if (room < Pool::bytes_of(floor) || vm.descriptors->room() < HeldChannel::kFirstDescriptors ||
+      channels_.size() >= ChannelFile::most()) {
+    return std::nullopt;
+  }
+  const auto [one, other] = vms_of(ends);
+  if (one->supplier != other->supplier || (one->supplier && !one->supplier->prepare({one->id, other->id})))
+    return std::nullopt;
+  return floor;
+}
+
+HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
+  const std::optional<Pool::Floor> floor = affordable_floor(ends);
+  if (!floor) return nullptr;
+  const ChannelName name{channel::kLayoutVersion,
+                         next_id_++,
+                         {ends[0].party->pid, ends[1].party->pid},
+                         {ends[0].lane, ends[1].lane},
+                         signer().id()};
+  ChannelSupplier* const supplier = ends[0].party->vm.supplier;
+  auto bells = supplier ? std::array<base::Descriptor, 2>() : bells_.make_two();
+  base::Descriptor memfd = supplier ? base::Descriptor() : make_channel_memfd(name);
+  auto file = supplier ? supplier->take(name.id, {ends[0].party->vm.id, ends[1].party->vm.id})
+                       : std::make_shared<ChannelFile>(memfd.get());
+  HeldChannel& channel = enter(name.id, ends, std::move(file), founder_of(ends));
+  channel.pool().set_price(price_for(channel.pool()));
+  channel.grant(std::move(memfd), std::move(bells), *floor);
+  return &channel;
+} catch (const std::runtime_error& error) {
+  log::warning("channel_not_made", {{"error", error.what()}});
+  return nullptr;
+}
+
+HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
+                                 std::shared_ptr<ChannelFile> file, int founder) {
+  Between& between = between_vms_[vms_of(ends)];
+  ++between.channels;
+  auto& channel = channels_[id] = std::make_unique<HeldChannel>(commons_, id, ends, std::move(file),
+                                                                HeldChannel::Funding{founder, between.share});
+  by_ends_[ends].push_back(channel.get());
+  for (const int side : {0, 1}) {
+    OfParty& own = by_party_[ends[side].party];
+    own.channels.insert(channel.get());
+    ++own.count_by_lane[ends[side].lane];
+    ++own.count_by_peer[&channel->vm(1 - side)];
+    ++count_by_vm_[&channel->vm(side)];
+  }
+  size_budget();
+  tick_within(kTick);
+  if (channels_.size() == 1) watch_for_stalls();
+  return *channel;
+}
+
+void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file,
+                         std::array<Party*, 2> parties) {
+  const HeldChannel::Ends ends{{{parties[0], name.lanes[0]}, {parties[1], name.lanes[1]}}};
+  const int founder = founder_of(ends);
+  HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
+  channel.adopt();
+  const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
+  if (has_grown) grown_.insert(&channel);
+  // A guest can forge the record of grants, or a whole channel with itself. By the rules nobody gets so much.
+  const int64_t held = has_grown ? channel.between_vms().held : channel.vm(founder).founding_memory->held;
+  if (held > (automatic_ ? automatic_->ceiling() : memory_->capacity) / 2) drop(channel);
+}
+
+void ChannelTable::resume(Party& party) {
+  const auto found = by_party_.find(&party);
+  if (found == by_party_.end()) return;
+  for (HeldChannel* channel : found->second.channels) {
+    for (const int side : {0, 1}) {
+      if (channel->ends()[side].party == &party) channel->note_mapped(side);
+    }
+  }
+}
+
+HeldChannel* ChannelTable::find(uint64_t id, const Party& party, int side) const {
+  const auto found = channels_.find(id);
+  return found != channels_.end() && found->second->ends()[side].party == &party ? found->second.get()
+                                                                                 : nullptr;
+}
+
+void ChannelTable::mapped(Party& party, const wire::Mapped& message) {
+  HeldChannel* channel = find(message.channel, party, message.side);
+  if (channel == nullptr) return;
+  if (message.accepted != 0) return channel->note_mapped(message.side);
+  drop(*channel, Reason::kDescriptors);
+}
+
+// It may come from a forked child, which has no part in the channel's parties.
+void ChannelTable::unread(const Vm& vm, const wire::Unread& message) {
+  const auto found = channels_.find(message.channel);
+  if (found != channels_.end() && &found->second->vm(message.side) == &vm)
+    found->second->note_unread(message.slot, 1 - message.side);
+}
+
+void ChannelTable::widen(Party& party, const wire::Widen& message) {
+  if (HeldChannel* channel = find(message.channel, party, message.side)) channel->widen(message);
+}
+
+void ChannelTable::probe(Party& party, const wire::Probe& message) {
+  HeldChannel* channel = find(message.channel, party, message.side);
+  if (channel != nullptr && probe_interval_.count() != 0) channel->probe(message.slot, message.side);
+}
+
+// Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
+// spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
+int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {
+  const int64_t free = memory_->free() - memory_->capacity / 8;
+  const int64_t held = payer.founding_memory->held + payer.growth_memory->held;
+  return std::min({(free - held) / 2, (free - 2 * channel.between_vms().held) / 3,
+                   room_to_grow_in_groups(channel.ends())});
+}
+
+void ChannelTable::grow(Party& party, const wire::Grow& message) {
+  const int side = find(message.channel, party, 0) != nullptr ? 0 : 1;
+  HeldChannel* const channel = find(message.channel, party, side);
+  if (channel == nullptr) return;
+  const uint32_t blocks = channel->pool().blocks();
+  const auto more = std::min<int64_t>(channel->pool().next_size(price_for(channel->pool())) - blocks,
+                                      room_to_grow(*channel, party.vm) / channel::kBlockBytes);
+  // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
+  if (more <= 0) return;
+  channel->grow_to(blocks + more, side);
+  if (channel->pool().blocks() > blocks) channel->pool().set_price(price_for(channel->pool()));
+  if (channel->pool().blocks() > Pool::kFirstBlocks) grown_.insert(channel);
+  tick_within(kTick);
+}
+
+std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason refusal) {
+  const std::vector<Pair> waiting = channel.seal();
+  const HeldChannel::Ends ends = channel.ends();
+  for (const int side : {0, 1}) {
+    OfParty& own = by_party_[ends[side].party];
+    own.channels.erase(&channel);
+    count_down(own.count_by_lane, ends[side].lane);
+    count_down(own.count_by_peer, &channel.vm(1 - side));
+    count_down(count_by_vm_, &channel.vm(side));
+    if (own.count_by_lane.empty()) by_party_.erase(ends[side].party);
+  }
+  std::erase(by_ends_.at(ends), &channel);
+  if (by_ends_.at(ends).empty()) by_ends_.erase(ends);
+  grown_.erase(&channel);
+  std::unique_ptr<HeldChannel> dropped = std::move(channels_.extract(channel.id()).mapped());
+  if (--between_vms_.at(vms_of(ends)).channels == 0) between_vms_.erase(vms_of(ends));
+  for (const Pair& pair : waiting) {
+    for (const int side : {0, 1}) {
+      Party& party = *ends[side].party;
+      refusal == Reason::kNone ? unplaced_(party, pair[side]) : party.refuse(pair[side], refusal);
+    }
+  }
+  return dropped;
+}
+
+void ChannelTable::seal_all_of(const Party& party) {
+  ended_.erase(&party);
+  while (by_party_.contains(&party)) {
+    std::unique_ptr<HeldChannel> channel = drop(**by_party_.at(&party).channels.begin());
+    const int reader = channel->ends()[0].party == &party ? 1 : 0;
+    if (party.vm.is_away() || channel->vm(reader).is_away() || !channel->has_unread(reader)) continue;
+    const Party* const key = channel->ends()[reader].party;
+    ended_.emplace(key, Ended{std::move(channel), reader, &party.vm});
+    tick_within(kTick);
+  }
+}
+
+void ChannelTable::note_departure(const Vm& vm) {
+  std::erase_if(ended_, [&vm](const auto& entry) { return entry.second.writers_vm == &vm; });
+}
+
+void ChannelTable::free_ended() {
+  std::erase_if(ended_, [](const auto& entry) {
+    const auto& [channel, reader, writers_vm] = entry.second;
+    if (!channel->is_left_by(reader)) return false;
+    channel->pool().release();
+    return true;
+  });
+}
+
+std::vector<const HeldChannel*> ChannelTable::of(const Party& party) const {
+  const auto found = by_party_.find(&party);
+  if (found == by_party_.end()) return {};
+  return {found->second.channels.begin(), found->second.channels.end()};
+}
+
+std::vector<const HeldChannel*> ChannelTable::ended() const {
+  std::vector<const HeldChannel*> channels;
+  channels.reserve(ended_.size());
+  for (const auto& [reader, ended] : ended_) channels.push_back(ended.channel.get());
+  return channels;
+}
+
+void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed) {
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    HeldChannel& channel = *(next++)->second;
+    if (doomed(channel)) drop(channel);
+  }
+}
+
+void ChannelTable::size_budget() {
+  if (automatic_)
+    memory_->capacity =
+        automatic_->next(std::ssize(count_by_vm_), std::ssize(channels_), memory_->capacity, memory_->used);
+}
+
+void ChannelTable::set_budget(std::optional<int64_t> chosen) {
+  automatic_ = chosen ? std::nullopt : std::optional(AutomaticBudget::of_this_host());
+  memory_->capacity = chosen.value_or(memory_->capacity);
+  size_budget();
+  const int64_t bytes = memory_->capacity;
+  free_ended();
+  if (memory_->used <= bytes) return;
+  std::vector<HeldChannel*> by_size;
+  for (const auto& [id, channel] : channels_) {
+    channel->pool().tick(1, Pool::Floor::kSeed, price_for(channel->pool()));
+    by_size.push_back(channel.get());
+  }
+  std::ranges::sort(by_size, std::greater(), &HeldChannel::charged_bytes);
+  for (HeldChannel* channel : by_size) {
+    if (memory_->used > bytes) drop(*channel, Reason::kBudget);
+  }
+}
+
+void ChannelTable::tick_within(Clock::duration delay) {
+  if (timer_.expiry() <= Clock::now() + delay) return;
+  timer_.expires_after(delay);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) tick();
+  });
+}
+
+// Growth is free up to three eighths of the budget. After that a pool pays by the square of its size, so that
+// a mesh takes memory in proportion to its channels. That price doubles for each 16th by which a busy mesh
+// exceeds its usual memory. From eleven sixteenths of the budget on, every pool pays a price that rises
+// eightfold with each 16th of it.
+uint32_t ChannelTable::price_for(const Pool& pool) const {
+  constexpr int64_t kHighest = 8192;
+  constexpr int64_t kUsualChannelBytes = 560 << 10;
+  const int64_t used = memory_->used - hoarded_;
+  const int64_t usual = std::max(std::ssize(channels_) * kUsualChannelBytes, memory_->capacity * 5 / 8 + 1);
+  const int64_t excess = std::clamp<int64_t>(16 * used / usual - 15, 0, 16);
+  const int64_t parts = 32 * used / std::max<int64_t>(memory_->capacity, 1);
+  const int64_t for_size = parts < 12 ? 1 : int64_t{5} * pool.blocks() * pool.blocks() / 2 << excess;
+  const int64_t for_scarcity = int64_t{1} << (parts < 22 ? 0 : std::min<int64_t>((parts - 20) * 3 / 2, 16));
+  return std::min(std::max(for_size, for_scarcity), kHighest);
+}
+
+// What VMs hold beyond a sixteenth of the budget each. It must not raise the price for the others.
+int64_t ChannelTable::count_hoarded() const {
+  int64_t bytes = 0;
+  for (const auto& [vm, channels] : count_by_vm_)
+    bytes +=
+        std::max<int64_t>(vm->founding_memory->held + vm->growth_memory->held - memory_->capacity / 16, 0);
+  return bytes;
+}
+
+void ChannelTable::tick() {
+  timer_.expires_at(Clock::time_point::max());
+  free_ended();
+  size_budget();
+  hoarded_ = count_hoarded();
+  if (Clock::now() >= next_tick_of_all_ && !ticking_.is_under_way()) tick_all();
+  std::erase_if(grown_, [this](HeldChannel* channel) {
+    channel->pool().tick(Pool::kLongestHold, floor_for(channel->ends()), price_for(channel->pool()),
+                         is_memory_spare());
+    return channel->pool().blocks() <= Pool::kFirstBlocks;
+  });
+  ask_firewalls();
+  if (!ended_.empty()) tick_within(kTick);
+  if (!channels_.empty()) tick_within(grown_.empty() ? shortest_probe_interval_ : kTick);
+}
+
+void ChannelTable::tick_all() {
+  next_tick_of_all_ = Clock::now() + kSlowTick - kTick / 2;
+  const bool is_crowded = channels_.size() >= kChannelsForAnyPace;
+  const uint32_t most_unused = is_crowded && is_memory_spare() ? kSlowTicksInCrowd : kSlowTicksIdle;
+  ticking_.begin(kSlowTick / 2, [this, most_unused](const auto& held) {
+    HeldChannel& channel = *held;
+    if (channel.tick_unused() > most_unused) {
+      drop(channel, Reason::kLittleTraffic);
+    } else if (!grown_.contains(&channel)) {
+      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()), price_for(channel.pool()));
+    }
+  });
+  auto next = channels_.lower_bound(next_to_audit_);
+  for (size_t audits = 0; audits < kAuditsInSlowTick && next != channels_.end(); ++audits)
+    (next++)->second->audit();
+  next_to_audit_ = next == channels_.end() ? 0 : next->first;
+}
+
+void ChannelTable::watch_for_stalls() {
+  next_watch_.expires_after(kTick);
+  next_watch_.async_wait([this](std::error_code cancelled) {
+    if (cancelled || channels_.empty()) return;
+    if (!watching_.is_under_way())
+      watching_.begin(kTick / 4, [](const auto& held) { held->report_stalls(); });
+    watch_for_stalls();
+  });
+}
+
+void ChannelTable::ask_firewalls() {
+  if (probe_interval_.count() == 0 || Clock::now() < next_probe_ || probing_.is_under_way()) return;
+  next_probe_ = Clock::time_point::max();
+  to_local::AskFirewalls question;
+  for (const auto& [two, share] : between_vms_) question.vms.insert({two.first->id, two.second->id});
+  commons_.local(std::move(question));
+}
+
+void ChannelTable::probe(const to_broker::FirewallsFlushed& flushed) {
+  if (probe_interval_.count() == 0) return;
+  commons_.firewalls_flushed = Clock::now();
+  const auto is_behind = [&](const Vm& vm) {
+    return flushed.owners.contains(vm.id) || flushed.owners.contains({});
+  };
+  for (const auto& [id, channel] : channels_) {
+    if (is_behind(channel->vm(0)) || is_behind(channel->vm(1))) channel->probe_all();
+  }
+}
+
+void ChannelTable::probe(const to_broker::Firewalls& firewalls) {
+  const auto interval_for = [this, firewalls](const Vm& vm) -> Clock::duration {
+    const auto timeout = firewalls.timeouts.find(vm.id);
+    if (timeout == firewalls.timeouts.end()) return probe_interval_;
+    return std::clamp<Clock::duration>(Clock::duration(timeout->second) / 3, kTick, probe_interval_);
+  };
+  shortest_probe_interval_ = kSlowTick;
+  for (const auto& [vm, channels] : count_by_vm_)
+    shortest_probe_interval_ = std::min(shortest_probe_interval_, interval_for(*vm));
+  probing_.begin(shortest_probe_interval_ / 3, [interval_for](const auto& channel) {
+    channel->probe(std::min(interval_for(channel->vm(0)), interval_for(channel->vm(1))));
+  });
+  next_probe_ = Clock::now() + shortest_probe_interval_ / 2;
+  if (!channels_.empty()) tick_within(shortest_probe_interval_);
+}
+
+}  // namespace nearwire::agent

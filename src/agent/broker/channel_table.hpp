@@ -1,0 +1,147 @@
+// All the channels of the host, and the memory budget that they share.
+//
+// The work for one message does not grow with the number of channels. A pool that has grown is looked at
+// every second, and any other channel every fifth.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "agent/broker/held_channel.hpp"
+#include "agent/broker/tour.hpp"
+#include "agent/channels/budget.hpp"
+#include "agent/channels/waking.hpp"
+
+namespace nearwire::agent {
+
+class ChannelTable {
+ public:
+  // An offer whose channel was sealed before it got its slot.
+  using Unplaced = std::function<void(Party&, const wire::Offer&)>;
+  using Channels = std::map<uint64_t, std::unique_ptr<HeldChannel>>;  // by id
+
+  ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
+               const to_local::Line& local, std::chrono::seconds probe_interval, const LeaseSigner& signer,
+               Unplaced unplaced);
+
+  void await_bells() const { bells_.await(); }
+  [[nodiscard]] bool has_room_for(const HeldChannel::End& one, const HeldChannel::End& other);
+  // Whether the connection would need a new channel, whichever process of `peer` has it, and is not worth
+  // one.
+  [[nodiscard]] bool is_too_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) const;
+  static void refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer);
+  // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
+  void place(std::array<Party*, 2> parties, Pair pair);
+  void mapped(Party& party, const wire::Mapped& message);
+  void grow(Party& party, const wire::Grow& message);
+  void unread(const Vm& vm, const wire::Unread& message);
+  void widen(Party& party, const wire::Widen& message);
+  void probe(Party& party, const wire::Probe& message);
+  // Probes the connections that are due, well before a firewall would forget them.
+  void probe(const to_broker::Firewalls& firewalls);
+  void probe(const to_broker::FirewallsFlushed& flushed);
+  void readers_set(const to_broker::ReadersSet& message) { commons_.sealing.hear(message); }
+
+  // Takes over a channel that an earlier agent made for those two processes, which are by side.
+  void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, std::array<Party*, 2> parties);
+  // The party's process has called, and still has the channels that were adopted for it.
+  void resume(Party& party);
+
+  // A channel in which the other process has bytes to read stays in the budget until that has left it.
+  void seal_all_of(const Party& party);
+  // Unmaps the channels that the VM's ended parties have left. The agent may map nothing of a departed VM.
+  void note_departure(const Vm& vm);
+  void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
+
+  // Takes effect at once: if unused blocks are not enough, the largest channels are sealed. Empty: automatic.
+  void set_budget(std::optional<int64_t> chosen);
+
+  [[nodiscard]] const Channels& all() const { return channels_; }
+  [[nodiscard]] std::vector<const HeldChannel*> of(const Party& party) const;
+  // Those that are sealed, and kept for their unread bytes.
+  [[nodiscard]] std::vector<const HeldChannel*> ended() const;
+  [[nodiscard]] const LeaseSigner& signer() const { return commons_.signer; }
+
+ private:
+  struct OfParty {
+    std::unordered_set<HeldChannel*> channels;
+    std::map<uint32_t, size_t> count_by_lane;
+    std::map<const Vm*, size_t> count_by_peer;
+  };
+  struct HashOfEnds {
+    size_t operator()(const HeldChannel::Ends& ends) const {
+      const std::hash<Party*> hash;
+      return (hash(ends[0].party) + ends[0].lane) * 0x9e37'79b9 + hash(ends[1].party) + ends[1].lane;
+    }
+  };
+  using TwoVms = std::pair<const Vm*, const Vm*>;
+  struct Between {
+    std::shared_ptr<Share> share = std::make_shared<Share>(std::make_shared<Quota>(0));
+    size_t channels = 0;
+  };
+  // A sealed channel whose pages hold bytes for one side. The other's party and VM may be gone.
+  struct Ended {
+    std::unique_ptr<HeldChannel> channel;
+    int reader;
+    const Vm* writers_vm;  // only to compare
+  };
+
+  // Null unless the party is that side of the channel.
+  [[nodiscard]] HeldChannel* find(uint64_t id, const Party& party, int side) const;
+  HeldChannel* find_with_room(const HeldChannel::Ends& ends);
+  HeldChannel* make(const HeldChannel::Ends& ends);
+  HeldChannel& enter(uint64_t id, const HeldChannel::Ends& ends, std::shared_ptr<ChannelFile> file,
+                     int founder);
+  // Pairs that were waiting are refused if there is a `refusal`, and otherwise offered again.
+  std::unique_ptr<HeldChannel> drop(HeldChannel& channel, wire::Reason refusal = wire::Reason::kNone);
+  void free_ended();
+
+  [[nodiscard]] bool may_have_another(const Party& party, const Vm& peer) const;
+  [[nodiscard]] int founder_of(const HeldChannel::Ends& ends) const;
+  [[nodiscard]] Pool::Floor floor_for(const HeldChannel::Ends& ends) const;
+  // Empty if there is no room for a new channel.
+  [[nodiscard]] std::optional<Pool::Floor> affordable_floor(const HeldChannel::Ends& ends) const;
+  [[nodiscard]] int64_t room_to_grow(const HeldChannel& channel, const Vm& payer) const;
+
+  void tick_within(Clock::duration delay);
+  void tick();
+  void tick_all();
+  void size_budget();
+  [[nodiscard]] bool is_memory_spare() const { return memory_->used < memory_->capacity / 8 * 5; }
+  [[nodiscard]] uint32_t price_for(const Pool& pool) const;
+  [[nodiscard]] int64_t count_hoarded() const;
+  void ask_firewalls();
+  void watch_for_stalls();
+
+  HeldChannel::Commons commons_;
+  std::shared_ptr<Quota> memory_;
+  std::optional<AutomaticBudget> automatic_;
+  Unplaced unplaced_;
+  BellFoundry bells_;
+  Channels channels_;
+  Tour<Channels> ticking_;
+  Tour<Channels> probing_;
+  Tour<Channels> watching_{commons_.loop, channels_};
+  std::unordered_map<HeldChannel::Ends, std::vector<HeldChannel*>, HashOfEnds> by_ends_;  // oldest first
+  std::unordered_map<const Party*, OfParty> by_party_;
+  std::map<TwoVms, Between> between_vms_;
+  std::map<const Vm*, size_t> count_by_vm_;
+  std::unordered_multimap<const Party*, Ended> ended_;  // by the reader
+  std::unordered_set<HeldChannel*> grown_;              // those whose pools are above their floor
+  int64_t hoarded_ = 0;                                 // as of the last tick
+  uint64_t next_id_;
+  uint64_t next_to_audit_ = 0;  // an id
+  asio::steady_timer timer_;
+  asio::steady_timer next_watch_{commons_.loop};
+  Clock::time_point next_tick_of_all_;
+  std::chrono::seconds probe_interval_;  // 0: never
+  Clock::duration shortest_probe_interval_;
+  Clock::time_point next_probe_;
+};
+
+}  // namespace nearwire::agent

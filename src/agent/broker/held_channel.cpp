@@ -1,0 +1,341 @@
+#include "agent/broker/held_channel.hpp"
+
+#include <algorithm>
+
+#include "agent/channels/waking.hpp"
+#include "protocol/channel/host.hpp"
+#include "protocol/wire/mailbox.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using channel::Channel;
+using channel::Header;
+using channel::Tenancy;
+
+constexpr int64_t kPage = 4096;
+
+// The pages before the pool that a channel with so many slots touches.
+constexpr int64_t control_bytes(size_t slots) {
+  if (slots <= Channel::kEarlySlots) return kPage;
+  const size_t later = slots - Channel::kEarlySlots;
+  const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
+  const int64_t first = offsetof(Channel, later_tenancies) / kPage;
+  const int64_t last = (offsetof(Channel, later_tenancies) + later * 2 * sizeof(Tenancy) - 1) / kPage;
+  return (std::min(last_of_slots + 1, first) + last - first + 1) * kPage;
+}
+static_assert(control_bytes(1) == HeldChannel::kFirstControlBytes);
+
+Pool::Accounts accounts_of(const HeldChannel::Ends& ends, const HeldChannel::Funding& funding) {
+  Party& one = *ends[0].party;
+  Party& other = *ends[1].party;
+  Pool::Accounts accounts{{Claim(one.vm.growth_memory), Claim(other.vm.growth_memory),
+                           Claim(ends[funding.founder].party->vm.founding_memory)},
+                          {}};
+  accounts.limits.emplace_back(funding.between_vms);
+  accounts.limits.emplace_back(one.memory_group->share());
+  if (other.memory_group != one.memory_group) accounts.limits.emplace_back(other.memory_group->share());
+  return accounts;
+}
+
+}  // namespace
+
+HeldChannel::HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::shared_ptr<ChannelFile> file,
+                         const Funding& funding)
+    : commons_(commons),
+      id_(id),
+      ends_(ends),
+      file_(std::move(file)),
+      between_vms_(funding.between_vms),
+      control_(vm(funding.founder).founding_memory, kFirstControlBytes),
+      descriptors_(vm(funding.founder).descriptors),
+      pool_(file_, commons.file_errands, accounts_of(ends, funding)) {}
+
+void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor) {
+  const auto enclose = [](base::Descriptor& one) {
+    return std::make_shared<base::Descriptor>(std::move(one));
+  };
+  const auto file = enclose(memfd);
+  const std::array by_side{enclose(bells[0]), enclose(bells[1])};
+  descriptors_.add(kFirstDescriptors);
+  memory().header.layout_version = channel::kLayoutVersion;
+  memory().header.state.store(Header::kDisabled);
+  memory().header.blocks_wanted.store(Pool::kFirstBlocks);
+  pool_.found(floor);
+  for (const uint32_t side : {0U, 1U})
+    ends_[side].party->tell(wire::Grant{.side = side, .channel = id_},
+                            {file, by_side[side], by_side[1 - side]});
+}
+
+void HeldChannel::adopt() {
+  pool_.adopt();
+  for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
+    add_lease(commons_.signer.read(memory(), id_, slot));
+  const std::vector<uint32_t> slots = live_slots();
+  for (const int side : {0, 1}) {
+    for (const uint32_t slot : slots) end_loan(end_of(slot, side));
+    see_to_unread(side, slots);
+  }
+}
+
+SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
+  Tenancy& tenancy = memory().tenancy(slot, side);
+  return {&tenancy.state, &tenancy.descriptor, leases_[slot].ends[side].cookie};
+}
+
+std::vector<uint32_t> HeldChannel::live_slots() const {
+  std::vector<uint32_t> slots;
+  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
+    if (leases_[slot].is_live) slots.push_back(slot);
+  }
+  return slots;
+}
+
+void HeldChannel::add_lease(const Lease& lease) {
+  leases_.push_back(lease);
+  control_.add(cost_of_slots(leases_.size()));
+}
+
+int64_t HeldChannel::cost_of_slots(size_t slots) const {
+  return std::max<int64_t>(control_bytes(slots) - control_.amount(), 0);
+}
+
+bool HeldChannel::may_have_slots(size_t slots) const {
+  return slots <= channel::kSlots && cost_of_slots(slots) <= control_.share().quota->free();
+}
+
+// Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
+bool HeldChannel::make_room() {
+  constexpr size_t kSlotsReadForEach = 16;
+  if ((memory().header.state.load() & Header::kSealed) != 0)
+    return false;  // by a late search for orphans, or by a guest
+  size_t used = waiting_.size();
+  if (++unreaped_ * kSlotsReadForEach < leases_.size() && may_have_slots(used + leases_.size() + 1))
+    return true;
+  unreaped_ = 0;
+  const bool may_free = file_->slot_errands == 0;
+  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
+    bool& is_live = leases_[slot].is_live;
+    is_live = is_live && !(may_free && channel::slot_is_vacated(memory(), slot));
+    used += is_live ? 1 : 0;
+  }
+  return may_have_slots(used + 1);
+}
+
+void HeldChannel::admit(const Pair& pair) {
+  if (is_enabled()) return attach(pair);
+  waiting_.push_back(pair);
+  control_.add(cost_of_slots(live_slots().size() + waiting_.size()));
+}
+
+void HeldChannel::note_mapped(int side) {
+  if (std::exchange(mapped_[side], true)) return;
+  settle_adopted_slots(side);
+  if (!is_enabled()) return;
+  memory().header.state.fetch_and(~Header::kDisabled);
+  descriptors_.add(-descriptors_.amount());
+  for (const Pair& pair : std::exchange(waiting_, {})) attach(pair);
+}
+
+// A guest reads all that the earlier agent sent it before it calls this one. So a slot that it has neither
+// taken nor declined by now is one of which it was never told, and the other end must stop waiting for it.
+// Whatever Unread it sent since the adoption was lost too.
+void HeldChannel::settle_adopted_slots(int side) {
+  const std::vector<uint32_t> slots = live_slots();
+  for (const uint32_t slot : slots) {
+    auto& state = memory().tenancy(slot, side).state;
+    if ((state.load() & (Tenancy::kAttached | Tenancy::kLeft)) != 0) continue;
+    for (channel::Ring& ring : memory().slots[slot].ring) channel::seal(ring);
+    state.fetch_or(Tenancy::kLeft | Tenancy::kDrained);
+  }
+  see_to_unread(1 - side, slots);
+}
+
+void HeldChannel::note_unread(uint32_t slot, int side) {
+  std::vector<uint32_t> slots = slot == wire::Unread::kEverySlot ? live_slots() : std::vector{slot};
+  // A repeated message adds no errand.
+  std::erase_if(slots, [&](uint32_t each) {
+    return each >= leases_.size() || !leases_[each].is_live ||
+           (memory().tenancy(each, side).state.load() & Tenancy::kLingerWanted) != 0;
+  });
+  see_to_unread(side, slots);
+}
+
+// Each end of an honest slot needs two at most. A guest that repeats itself must not queue them without end.
+bool HeldChannel::has_room_for_errand() const {
+  return std::cmp_less_equal(file_->slot_errands.load(), 4 * leases_.size());
+}
+
+void HeldChannel::widen(const wire::Widen& message) {
+  const uint32_t slot = message.slot;
+  if (slot >= leases_.size() || !leases_[slot].is_live || !has_room_for_errand()) return;
+  commons_.local(to_local::Widen{ends_[message.side].party->session, KeptSlots(file_),
+                                 end_of(slot, message.side), message});
+}
+
+void HeldChannel::see_to_unread(int side, const std::vector<uint32_t>& slots) {
+  if (!has_room_for_errand()) return;
+  std::vector<SlotEnd> readers;
+  for (const uint32_t slot : slots) {
+    // An open ring may be another connection's, which took the slot after the guest wrote its message.
+    const channel::Ring& ring = memory().slots[slot].ring[side];
+    const bool was_begun = (memory().tenancy(slot, side).state.load() & Tenancy::kLingerWanted) != 0;
+    if (was_begun || (channel::Tail{ring.tail.load()}.sealed() && channel::has_unread(ring)))
+      add_reader(readers, end_of(slot, side));
+  }
+  if (!readers.empty())
+    commons_.local(to_local::ResetOnClose{ends_[side].party->session, KeptSlots(file_), std::move(readers)});
+}
+
+void HeldChannel::attach(const Pair& pair) {
+  const auto slot =
+      static_cast<uint16_t>(std::ranges::find(leases_, false, &Lease::is_live) - leases_.begin());
+  if (slot == leases_.size()) add_lease({});
+  Lease& lease = leases_[slot] = {.is_live = true, .ends = {}};
+  channel::reset_slot(memory(), slot);
+  for (const int side : {0, 1}) {
+    lease.ends[side] = {pair[side].cookie, {pair[side].local.port, pair[side].remote.port}};
+    memory().tenancy(slot, side).descriptor.store(pair[side].descriptor);
+  }
+  commons_.signer.write(memory(), id_, slot, lease);
+  commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
+  unused_ticks_ = 0;
+  // A flush is found only after a while, so a connection that has been quiet for longer is probed in any
+  // case.
+  constexpr int64_t kMostSettledMs = 1000;
+  const auto since = std::max({ends_[0].party->began, ends_[1].party->began, commons_.firewalls_flushed});
+  const auto settled_ms =
+      static_cast<uint32_t>(std::min((Clock::now() - since) / std::chrono::milliseconds(1), kMostSettledMs));
+  for (const uint16_t side : {0, 1}) {
+    ends_[side].party->tell(wire::Attach{
+        .side = side, .slot = slot, .channel = id_, .token = pair[side].token, .settled_ms = settled_ms});
+  }
+}
+
+void HeldChannel::grow_to(uint32_t blocks, int payer) {
+  const std::array mapped{memory().header.mapped_blocks[0].load(), memory().header.mapped_blocks[1].load()};
+  const uint32_t count = std::min({blocks, mapped[0], mapped[1], channel::kBlocks});
+  memory().header.blocks_wanted.store(blocks);
+  if (count > pool_.blocks()) pool_.grow_to(count, payer);
+  for (const int side : {0, 1}) {
+    if (mapped[side] < channel::blocks_to_map(blocks))
+      commons_.local(to_local::Notify{ends_[side].party->session, wire::Mailbox::kGrowth, false});
+  }
+}
+
+std::vector<Pair> HeldChannel::seal() {
+  const std::vector<uint32_t> slots = live_slots();
+  memory().grants.unfinished.fetch_or(channel::Grants::kEnding);
+  const std::array is_dead{ends_[0].party->has_died, ends_[1].party->has_died};
+  std::array<Sealing::Side, 2> sides{{{*ends_[0].party}, {*ends_[1].party}}};
+  for (const int side : {0, 1}) {
+    if (is_dead[side]) memory().header.state.fetch_or(Header::died(side));
+  }
+  for (const uint32_t slot : slots) {
+    for (const int side : {0, 1}) {
+      const bool has_unread = channel::seal(memory().slots[slot].ring[side]) != 0;
+      const bool has_heir = (memory().tenancy(slot, side).state.load() & Tenancy::kHasIdleChild) != 0;
+      if (has_unread && (!is_dead[side] || has_heir)) add_reader(sides[side].readers, end_of(slot, side));
+    }
+  }
+  // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time
+  // only for those.
+  if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
+  commons_.sealing.begin(id_, file_, slots, std::move(sides));
+  return std::exchange(waiting_, {});
+}
+
+void HeldChannel::probe(Clock::duration interval) {
+  // Channels that were made together should not come due together. The rounds go by the machine's clock, so a
+  // new worker does not put them off.
+  constexpr int kPhases = 32;
+  const auto now = Clock::now();
+  const auto round_at = [&](Clock::time_point time) {
+    return (time.time_since_epoch() + interval * static_cast<int>(id_ % kPhases) / kPhases) / interval;
+  };
+  if (round_at(now) != round_at(probed_) && file_->slot_errands == 0) probe_all();
+}
+
+void HeldChannel::probe_all() {
+  if (!has_room_for_errand()) return;
+  probed_ = Clock::now();
+  // A firewall or a translation that has lost a connection picks it up again only from the end that dialled.
+  std::array<std::vector<SlotEnd>, 2> by_side;
+  for (const uint32_t slot : live_slots()) {
+    const int side = (memory().tenancy(slot, 1).state.load() & Tenancy::kHasDialled) != 0 ? 1 : 0;
+    by_side[side].push_back(end_of(slot, side));
+  }
+  for (const int side : {0, 1}) send_probes(side, std::move(by_side[side]));
+}
+
+void HeldChannel::probe(uint32_t slot, int side) {
+  if (slot < leases_.size() && leases_[slot].is_live && has_room_for_errand())
+    send_probes(side, {end_of(slot, side)});
+}
+
+void HeldChannel::send_probes(int side, std::vector<SlotEnd> senders) {
+  if (!senders.empty())
+    commons_.local(to_local::Probe{ends_[side].party->session, KeptSlots(file_), std::move(senders)});
+}
+
+void HeldChannel::report_stalls() {
+  const std::span slots(memory().slots, leases_.size());
+  for (const int writer : {0, 1}) {
+    if (memory().has_keepalive[writer].load() == 0) continue;
+    const int reader = 1 - writer;
+    const auto is_behind = [reader](const channel::Slot& slot) {
+      return channel::is_running(slot.ring[reader]) && channel::has_unread(slot.ring[reader]);
+    };
+    uint32_t progress = 0;
+    for (const channel::Slot& slot : slots) progress += slot.ring[reader].consumed.load();
+    if (std::exchange(progress_[reader], progress) != progress || std::ranges::none_of(slots, is_behind))
+      continue;
+    commons_.local(to_local::Notify{ends_[writer].party->session, wire::Mailbox::kStalls, true});
+    // One thread acts for all.
+    for (channel::Slot& slot : slots) {
+      if (stir_sleepers(slot.ring[writer].sleeping)) break;
+    }
+  }
+}
+
+uint32_t HeldChannel::tick_unused() {
+  uint32_t slot = 0;
+  while (slot < leases_.size() && (!leases_[slot].is_live || channel::slot_is_vacated(memory(), slot)))
+    ++slot;
+  unused_ticks_ = slot < leases_.size() ? 0 : unused_ticks_ + 1;
+  return unused_ticks_;
+}
+
+void HeldChannel::audit() {
+  if (file_->resident_bytes() > charged_bytes()) pool_.punch_strays();
+}
+
+bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
+  if (ports.empty()) return false;
+  // A lease that a guest has spoilt may be of any port.
+  const auto in_end = [&](const Lease::End& end) {
+    return end.cookie == kNoCookie || ports.contains(end.ports[0]) || ports.contains(end.ports[1]);
+  };
+  const auto in_offer = [&](const wire::Offer& offer) {
+    return ports.contains(offer.local.port) || ports.contains(offer.remote.port);
+  };
+  return std::ranges::any_of(
+             leases_,
+             [&](const Lease& lease) { return lease.is_live && std::ranges::any_of(lease.ends, in_end); }) ||
+         std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
+}
+
+bool HeldChannel::has_unread(int side) const {
+  return std::ranges::any_of(live_slots(), [&](uint32_t slot) {
+    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) == 0 &&
+           channel::has_unread(memory().slots[slot].ring[side]);
+  });
+}
+
+bool HeldChannel::is_left_by(int side) const {
+  return std::ranges::all_of(live_slots(), [&](uint32_t slot) {
+    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) != 0;
+  });
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,81 @@
+#include "agent/broker/parties.hpp"
+
+#include "protocol/wire/mailbox.hpp"
+
+namespace nearwire::agent {
+
+Parties::Parties(asio::io_context& loop, const to_local::Line& local, const Quotas& quotas,
+                 RunningTotals& totals, const AddressBook& addresses, std::chrono::seconds probe_interval,
+                 const LeaseSigner& signer)
+    : local_(local),
+      channels_(loop, quotas.memory, totals, local, probe_interval, signer,
+                [this](Party& party, const wire::Offer& message) { pairing_.restore(party, message); }),
+      pairing_(loop, local, channels_, policy_, addresses) {}
+
+Party* Parties::find(SessionId session) const {
+  const auto found = parties_.find(session);
+  return found == parties_.end() ? nullptr : found->second.get();
+}
+
+// If the VM is not here, the session has been dismissed since.
+void Parties::hear(const to_broker::Began& message, Vm& vm) {
+  if (!vm.is_here()) return;
+  vm.parties.insert(
+      (parties_[message.session] = std::make_shared<Party>(message.session, vm, message.pid, local_)).get());
+}
+
+void Parties::hear(const to_broker::Said& message, Party& party) {
+  if (const auto* offer = std::get_if<wire::Offer>(&message.message)) return pairing_.offer(party, *offer);
+  if (const auto* mapped = std::get_if<wire::Mapped>(&message.message))
+    return channels_.mapped(party, *mapped);
+  if (const auto* grow = std::get_if<wire::Grow>(&message.message)) return channels_.grow(party, *grow);
+  if (const auto* widen = std::get_if<wire::Widen>(&message.message)) return channels_.widen(party, *widen);
+  channels_.probe(party, std::get<wire::Probe>(message.message));
+}
+
+void Parties::hear(const to_broker::Ended& message, Party& party) {
+  party.has_died = message.has_died;
+  end(party);
+  local_(to_local::HangUp{message.session});
+}
+
+// Recovery sends it before anything can end its sessions.
+void Parties::hear(to_broker::Found message) {
+  channels_.adopt(message.name, std::move(message.file),
+                  {parties_.at(message.sessions[0]).get(), parties_.at(message.sessions[1]).get()});
+}
+
+void Parties::hear(const to_broker::Taking& message) {
+  for (const SessionId session : message.holders) {
+    const Party* const holder = find(session);
+    if (holder == nullptr) continue;
+    pairing_.withdraw(*holder, message.descriptor);
+    channels_.seal_all_of(*holder);
+    local_(to_local::Notify{session, wire::Mailbox::kSeals, true});
+  }
+  local_(to_local::AnswerTaker{message.ticket});
+}
+
+void Parties::end(Party& party) {
+  channels_.seal_all_of(party);
+  pairing_.forget(party);
+  party.vm.parties.erase(&party);
+  parties_.erase(SessionId(party.session));
+}
+
+void Parties::dismiss(Vm& vm) {
+  while (!vm.parties.empty()) end(**vm.parties.begin());
+  if (vm.is_away()) channels_.note_departure(vm);
+  local_(to_local::Dismiss{vm.id});
+}
+
+void Parties::enforce(Policy policy) {
+  policy_ = std::move(policy);
+  channels_.seal_if([&](const HeldChannel& link) {
+    return policy_.drained || link.vm(0).is_among(policy_.vms) || link.vm(1).is_among(policy_.vms) ||
+           link.carries_any_of(policy_.ports);
+  });
+  pairing_.retry_all();
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "agent/broker/pairing.hpp"
+
+namespace nearwire::agent {
+
+// The processes that run under Nearwire on this host, with their offers and channels.
+class Parties {
+ public:
+  Parties(asio::io_context& loop, const to_local::Line& local, const Quotas& quotas, RunningTotals& totals,
+          const AddressBook& addresses, std::chrono::seconds probe_interval, const LeaseSigner& signer);
+
+  // Seals all the VM's channels, and has its sessions hung up.
+  void dismiss(Vm& vm);
+  // Seals the channels that the policy forbids, and pairs the offers that it now allows.
+  void enforce(Policy policy);
+
+  void hear(const to_broker::Began& message, Vm& vm);
+  void hear(const to_broker::Unread& message, Vm& vm) { channels_.unread(vm, message.message); }
+  void hear(const to_broker::Examined& message, Vm& vm) { pairing_.take_findings(vm, message.findings); }
+  static void hear(to_broker::InGroup message, Party& party) {
+    party.memory_group = std::move(message.group);
+  }
+  void hear(const to_broker::Resumed& /*message*/, Party& party) { channels_.resume(party); }
+  void hear(const to_broker::Said& message, Party& party);
+  void hear(const to_broker::Ended& message, Party& party);
+  void hear(to_broker::Found message);
+  void hear(const to_broker::Taking& message);
+  void hear(const to_broker::Firewalls& message) { channels_.probe(message); }
+  void hear(const to_broker::FirewallsFlushed& message) { channels_.probe(message); }
+  void hear(const to_broker::ReadersSet& message) { channels_.readers_set(message); }
+
+  [[nodiscard]] Party* find(SessionId session) const;
+  [[nodiscard]] const Policy& policy() const { return policy_; }
+  [[nodiscard]] const Pairing& pairing() const { return pairing_; }
+  ChannelTable& channels() { return channels_; }
+  [[nodiscard]] const ChannelTable& channels() const { return channels_; }
+
+ private:
+  void end(Party& party);
+
+  const to_local::Line& local_;
+  Policy policy_;
+  std::unordered_map<SessionId, std::shared_ptr<Party>> parties_;
+  ChannelTable channels_;
+  Pairing pairing_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,44 @@
+#include "agent/broker/records.hpp"
+
+#include <fmt/format.h>
+
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+
+using nlohmann::json;
+
+std::string RecordTable::key_of(List list, const VmRecord& record) {
+  if (list == List::kReleased) return fmt::format("released/{}", record.netns_cookie);
+  return (list == List::kVms ? "vms/" : "unseen_deaths/") + record.spec.name;
+}
+
+Records RecordTable::read(const base::Table::Rows& rows) {
+  json document = json::object();
+  for (const auto& [key, text] : rows) {
+    try {
+      const size_t slash = key.find('/');
+      const std::string field = key.substr(0, slash);
+      const json value = json::parse(text);
+      std::ignore = json{{field, slash == std::string::npos ? value : json::array({value})}}.get<Records>();
+      slash == std::string::npos ? void(document[field] = value) : document[field].push_back(value);
+    } catch (const json::exception& error) {
+      log::warning("state_ignored", {{"error", error.what()}});
+    }
+  }
+  return document;
+}
+
+void RecordTable::replace(const Records& records) {
+  base::Table::Rows rows;
+  json rest = records;
+  for (const char* list : {"vms", "released", "unseen_deaths"}) rest.erase(list);
+  for (const auto& [field, value] : rest.items()) rows[field] = value.dump();
+  for (const VmRecord& vm : records.vms) rows[key_of(List::kVms, vm)] = json(vm).dump();
+  for (const VmRecord& vm : records.released) rows[key_of(List::kReleased, vm)] = json(vm).dump();
+  for (const UnseenDeath& dead : records.unseen_deaths)
+    rows[key_of(List::kUnseenDeaths, dead.vm)] = json(dead).dump();
+  table_.replace(std::move(rows));
+}
+
+}  // namespace nearwire::agent

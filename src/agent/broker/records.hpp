@@ -1,0 +1,83 @@
+// What an agent must remember for its successor, as rows of a table. A change writes its own row alone.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "agent/broker/policy.hpp"
+#include "base/table.hpp"
+#include "control/enrolments.hpp"
+
+namespace nearwire::agent {
+
+struct VmRecord {
+  control::VmSpec spec;
+  uint64_t netns_cookie = 0;
+  bool discovered = false;
+  bool departed = false;
+  std::string destination;
+  uint64_t run =
+      0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
+  std::vector<control::Enrolment> enrolments{};  // of a container, in case the state folder loses them
+  std::vector<pid_t> stragglers{};               // of a removed VM, whose record lasts only while they do
+
+  [[nodiscard]] uint64_t run_in_fleet() const { return run != 0 ? run : spec.incarnation; }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
+                                                destination, run, enrolments, stragglers)
+
+// A VM whose crash was found late. The processes that started while no agent watched may be its own.
+struct UnseenDeath {
+  VmRecord vm;
+  int64_t found_ms = 0;  // on the steady clock
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnseenDeath, vm, found_ms)
+
+// Changes made by command, on top of the configuration.
+struct Adjustments {
+  Policy policy;
+  int64_t budget = -1;    // negative: as configured
+  bool has_left = false;  // the agent registers no VM by itself
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget, has_left)
+
+struct Records {
+  std::vector<VmRecord> vms;
+  Adjustments adjustments;
+  std::string lease_key;  // see LeaseSigner
+  std::vector<UnseenDeath> unseen_deaths;
+  std::vector<VmRecord> released;
+  // The cookies of those in discovery's folder whose VMs were removed, crashed or not, until it finds them
+  // again.
+  std::set<uint64_t> crashed_namespaces{};
+  // The enrolments of each container that was removed by command. Its files no longer register it.
+  std::vector<control::Enrolment> removed_containers{};
+  std::vector<uint32_t> home_cores{};  // which a new worker keeps off while it starts
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
+                                                crashed_namespaces, removed_containers, home_cores)
+
+class RecordTable {
+ public:
+  // The lists of Records, whose members each have a row.
+  enum class List { kVms, kReleased, kUnseenDeaths };
+
+  explicit RecordTable(std::filesystem::path file) : table_(std::move(file)) {}
+
+  static std::string key_of(List list, const VmRecord& record);
+
+  // Leaves out any row that is damaged.
+  static Records read(const base::Table::Rows& rows);
+  [[nodiscard]] Records read() const { return read(table_.rows()); }
+  // `key` is from `key_of`, or names another field of Records.
+  void put(const std::string& key, const nlohmann::json& value) { table_.put(key, value.dump()); }
+  void erase(const std::string& key) { table_.put(key, ""); }
+  void replace(const Records& records);
+
+  base::Table& table() { return table_; }
+
+ private:
+  base::Table table_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,46 @@
+#include "agent/broker/vm.hpp"
+
+namespace nearwire::agent {
+
+Vm::Vm(VmId number, Rota& rota, const Quotas& quotas, const VmRecord& record)
+    : id(number),
+      spec(record.spec),
+      netns_cookie(record.netns_cookie),
+      discovered(record.discovered),
+      destination(record.destination),
+      run(record.run_in_fleet()),
+      enrolments(record.enrolments),
+      stragglers(record.stragglers),
+      founding_memory(std::make_shared<Share>(quotas.memory)),
+      growth_memory(std::make_shared<Share>(quotas.memory)),
+      descriptors(std::make_shared<Share>(quotas.descriptors)),
+      offers(std::make_shared<Share>(quotas.offers)),
+      own_descriptors(descriptors),
+      turns(std::make_shared<Turns>(rota)) {}
+
+std::set<std::string> Vm::aliases() const {
+  std::set<std::string> names;
+  for (const control::Enrolment& each : enrolments) {
+    if (!each.own_name.empty() && each.own_name != spec.name) names.insert(each.own_name);
+  }
+  return names;
+}
+
+bool Vm::is_among(const std::set<std::string>& names) const {
+  if (names.empty()) return false;
+  return names.contains(spec.name) ||
+         std::ranges::any_of(aliases(), [&](const std::string& alias) { return names.contains(alias); });
+}
+
+VmRecord Vm::record() const {
+  return {spec,        netns_cookie, discovered, life::has_departed(state),
+          destination, run,          enrolments, stragglers};
+}
+
+std::shared_ptr<Barrier> Vm::seals_under_way() {
+  auto barrier = seals.lock();
+  if (!barrier) seals = barrier = std::make_shared<Barrier>(turns->rota().loop());
+  return barrier;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,50 @@
+#include "agent/channels/waking.hpp"
+
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <climits>
+
+#include "base/error.hpp"
+#include "base/netns.hpp"
+#include "protocol/channel/waking.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+base::Descriptor make_bell() {
+  base::Descriptor bell(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot make a bell"));
+  ring_bell(bell.get());
+  return bell;
+}
+
+}  // namespace
+
+void ring_bell(int bell) {
+  shutdown(bell, SHUT_RD);
+}
+
+BellFoundry::BellFoundry()
+    : netns_(std::async(std::launch::async, [] {
+        base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
+        return base::current_netns();
+      })) {}
+
+std::array<base::Descriptor, 2> BellFoundry::make_two() const {
+  return base::in_netns(netns_.get().get(), [] { return std::array{make_bell(), make_bell()}; });
+}
+
+void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
+  channel::find_sleepers(sleeping, channel::Requests::kLeave);
+  syscall(SYS_futex, &sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+bool stir_sleepers(channel::Atomic<uint32_t>& sleeping) {
+  return (sleeping.load() & channel::kSleepsOnFutex) != 0 &&
+         syscall(SYS_futex, &sleeping, FUTEX_WAKE, 1, nullptr, nullptr, 0) > 0;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,99 @@
+// The running totals of the host and of each VM that has been on it. They live in a memfd that the
+// supervisor keeps, so that adding costs nothing, needs no disk, and a killed worker loses nothing. A copy in
+// the store is where the next supervisor starts from.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "agent/common/mapped_file.hpp"
+#include "sockets/traffic.hpp"
+
+namespace nearwire::agent {
+
+inline constexpr size_t kLongestName = 127;
+inline constexpr char kTotalsFileName[] = "totals";
+
+struct Figures {
+  static constexpr size_t kMostCauses = 40;
+
+  uint64_t shm_bytes = 0;
+  uint64_t tcp_bytes = 0;  // that programs under Nearwire have written, by their own count
+  uint64_t paired_connections = 0;
+  // Version 1 of the file ends here.
+  uint64_t spin_nanoseconds = 0;
+  std::array<uint64_t, kMostCauses> tcp_bytes_by_cause{};  // of all programs, by the kernel's count
+};
+
+// How much of a namespace's TCP traffic is in the totals. It is not in their copy.
+struct Progress {
+  uint64_t netns_cookie = 0;  // 0: the entry is free
+  sockets::TrafficReader::Counts counts;
+};
+
+// What a VM has lately written to rings in a second. It is not stored.
+struct Pace {
+  static constexpr double kMemorySeconds = 5;
+
+  double writes = 0;
+  double bytes = 0;
+  std::chrono::steady_clock::time_point at{};
+};
+
+class RunningTotals {
+ public:
+  static constexpr size_t kMostProgress = 1024;
+
+  // Starts from zero unless the file holds totals of this version or of version 1.
+  explicit RunningTotals(int file);
+
+  void add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp);
+  // Only for `pace`.
+  void add_ring_writes(const std::string& vm, uint64_t writes, uint64_t bytes);
+  void add_spin(const std::string& vm, uint64_t nanoseconds);
+  void add_tcp_by_cause(const std::string& vm, size_t cause, uint64_t bytes);
+  void add_pairing(const std::string& one_vm, const std::string& other_vm);
+
+  [[nodiscard]] const Figures& host() const { return book_->host; }
+  [[nodiscard]] std::map<std::string, Figures> vms() const;
+  [[nodiscard]] Figures of(const std::string& vm) const;
+  [[nodiscard]] Pace pace(const std::string& vm) const;
+  std::span<Progress> progress() { return book_->progress; }
+  // The content of the copy, if it has changed since the last call.
+  std::optional<std::string> take_copy();
+
+ private:
+  template <typename Counts>
+  struct Layout {
+    struct Account {
+      std::array<char, kLongestName + 1> vm;
+      uint64_t last_use;  // by `uses`. When the book is full, the stalest account makes way
+      Counts figures;
+    };
+
+    uint64_t version;
+    uint64_t uses;
+    Counts host;
+    std::array<Account, 4096> accounts;
+  };
+  struct Book : Layout<Figures> {
+    std::array<Progress, kMostProgress> progress;
+  };
+  using Account = Book::Account;
+  using FirstBook = Layout<std::array<uint64_t, 3>>;
+
+  void take_over(const FirstBook& first);
+  Figures& account(const std::string& vm);
+
+  MappedFile<Book> book_;
+  std::map<std::string, Account*> index_;
+  std::map<std::string, Pace> paces_;  // of some of those
+  std::optional<uint64_t> uses_at_copy_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,58 @@
+// The commands for a VM that CRIU dumps and restores.
+//
+//   detach      after `depart`: has its processes let go of their channels
+//   checkpoint  the same, and tells the fleet for how long it may be gone. Answers with a
+//   control::Checkpoint.
+//               With 0 `seconds`, the end of its process is still a crash
+//   fence       raises or lifts a sockets::Fence in the namespace that it is restored in
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "agent/broker/registry.hpp"
+#include "agent/common/errands.hpp"
+#include "sockets/fence.hpp"
+
+namespace nearwire::agent {
+
+class Checkpoints {
+ public:
+  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
+
+  // Only the machine's own agent looks after the namespaces that an engine makes.
+  Checkpoints(asio::io_context& loop, Registry& registry, fleet::CrashMonitor& crashes,
+              const std::filesystem::path& state_folder);
+
+  // False if the command is none of its own.
+  bool obey(const std::string& command, const nlohmann::json& request, const Respond& respond);
+  // The CNI plugin registers a container before anything can tell that it is being restored. One that has the
+  // address of an awaited VM counts as that VM. 0 for any other request.
+  [[nodiscard]] uint64_t incarnation_for(const control::VmSpec& vm, const nlohmann::json& request) const;
+  // Whoever else registers a VM has restored its sockets, or has none to restore. Its resets may go out.
+  void note_registration(const control::VmSpec& vm, const nlohmann::json& request);
+
+ private:
+  [[nodiscard]] const Vm& departed(const std::string& name) const;
+  void detach(const Vm& vm, const Respond& respond);
+  void checkpoint(const Vm& vm, const nlohmann::json& seconds, const Respond& respond);
+  void fence(const nlohmann::json& request, const Respond& respond);
+  void change_fence(const std::string& netns, const char* table, std::function<void(sockets::Fence&)> change);
+  void watch_for_dump(VmId id, uint64_t admission, bool was_traced);
+
+  void await_mounts();
+  void look_for_namespaces();
+  void fence_early(const std::string& netns, const std::vector<sockets::Address>& awaited);
+  void lift_early_fence(const std::string& netns);
+
+  asio::io_context& loop_;
+  Registry& registry_;
+  fleet::CrashMonitor& crashes_;
+  Errands errands_;
+  Errands fencings_;  // one at a time, so that they keep their order
+  asio::posix::stream_descriptor mounts_;
+  std::set<std::string> namespaces_;  // that were mounted at the last look
+  std::set<std::string> fenced_early_;
+  std::set<std::pair<VmId, uint64_t>> watched_;  // for a dump, each with its admission
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,142 @@
+#include "agent/fleet/check/socket_table.hpp"
+
+#include "agent/fleet/message.hpp"
+#include "base/netns.hpp"
+#include "base/standstill.hpp"
+#include "sockets/detour.hpp"
+#include "sockets/diag.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+using sockets::Diag;
+
+// A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
+// peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
+// An urgent byte takes one more. A true peer that sent bytes in so few segments has acknowledged a SYN.
+bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  if (socket.state == kSynSent || socket.state == kSynReceived) return false;
+  const uint32_t for_fin = socket.state == kEstablished || socket.state == kFinWait1 ? 0 : 1;
+  const bool has_no_syn = socket.info.tcpi_bytes_acked == (socket.state == kFinWait2 ? 1 : 0);
+  const uint32_t for_urgent = socket.info.tcpi_data_segs_in == 1 && has_no_syn ? 1 : 0;
+  return socket.info.tcpi_segs_in <= for_fin + for_urgent;
+}
+
+// Each repeat of a SYN has taken at least 1 s.
+Time least_wait_so_far(const sockets::TcpSocket& connecting) {
+  const std::chrono::microseconds this_wait(connecting.info.tcpi_rto);
+  return 1s * connecting.info.tcpi_retransmits + duration_cast<Time>(this_wait) -
+         Time(connecting.resend_in_ms);
+}
+
+// Its own FIN counts as one byte in the queue.
+bool is_finished(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  if (socket.state == kCloseWait) return socket.unacknowledged == 0;
+  return (socket.state == kLastAck || socket.state == kClosing) && socket.unacknowledged <= 1;
+}
+
+// One that waits to be accepted has no inode either.
+bool is_held(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  return socket.inode != 0 || socket.state == kEstablished || socket.state == kCloseWait ||
+         socket.state == kSynReceived;
+}
+
+std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peers, Time began) {
+  std::vector<Address> filter;
+  if (peers.size() <= Diag::kMostPeers) filter.assign(peers.begin(), peers.end());
+  std::vector<ListedSocket> listed;
+  diag.visit(true, filter, [&](const sockets::TcpSocket& socket) {
+    if (socket.info.tcpi_state == 0) return;  // the stub of one that was closed, and awaits its peer's FIN
+    const bool connecting = socket.state == sockets::State::kSynSent;
+    const Time silence(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
+    listed.push_back(
+        {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
+         connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
+         connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
+         is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid, socket.service,
+         socket.inode});
+    listed.back().is_unconfirmed = socket.info.tcpi_bytes_received == 0 && socket.info.tcpi_bytes_acked == 1;
+    listed.back().has_bytes_to_send = socket.unacknowledged > 1;
+    listed.back().spoke = began - Time(socket.info.tcpi_last_data_sent);
+  });
+  return listed;
+}
+
+}  // namespace
+
+SocketTable::SocketTable(int netns)
+    : netns_(netns), diag_(base::in_netns(netns, [] { return std::make_shared<Diag>(); })) {}
+
+std::vector<ListedSocket> SocketTable::list(const std::set<Address>& peers, Time began) {
+  auto by_diag = try_diag<std::vector<ListedSocket>>(
+      [peers, began](Diag& diag) { return list_by_diag(diag, peers, began); });
+  took_detour_ = !by_diag;
+  if (by_diag) return std::move(*by_diag);
+  std::vector<ListedSocket> listed;
+  for (const auto& [flow, connecting, finished, held] : base::in_netns(netns_, sockets::read_tcp_table)) {
+    // The table has no cookies, and the flow tells sockets apart nearly as well.
+    const uint64_t stand_in = hash_of({reinterpret_cast<const char*>(&flow), sizeof flow});
+    listed.push_back(
+        {flow, stand_in, 0, flow.remote.address, std::nullopt, connecting, kNever, finished, held});
+  }
+  return listed;
+}
+
+std::vector<sockets::Flow> SocketTable::flows() {
+  if (auto by_diag = try_diag<std::vector<sockets::Flow>>(&Diag::flows)) return std::move(*by_diag);
+  std::vector<sockets::Flow> flows;
+  for (const sockets::TableEntry& entry : base::in_netns(netns_, sockets::read_tcp_table))
+    flows.push_back(entry.flow);
+  return flows;
+}
+
+size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
+  if (sockets.empty()) return 0;
+  if (!took_detour_) {
+    std::vector<sockets::SocketName> names;
+    names.reserve(sockets.size());
+    for (const ListedSocket* socket : sockets)
+      names.push_back({socket->flow, socket->cookie, socket->interface});
+    if (const auto count =
+            try_diag<size_t>([names = std::move(names)](Diag& diag) { return diag.destroy(names); }))
+      return *count;
+  }
+  took_detour_ = true;
+  std::set<sockets::Flow> flows;
+  for (const ListedSocket* socket : sockets) flows.insert(socket->flow);
+  return base::in_netns(netns_, [&] { return sockets::reset_with_packets(std::move(flows)); });
+}
+
+// All in one call, since each call goes to another thread.
+std::set<sockets::Flow> SocketTable::half_open_among(std::set<sockets::Flow> flows) {
+  if (flows.empty()) return {};
+  const auto look = [flows = std::move(flows)](Diag& diag) {
+    std::set<sockets::Flow> half_open;
+    for (const sockets::Flow& flow : flows) {
+      const auto found = diag.find(flow);
+      if (found && found->state == sockets::State::kSynReceived) half_open.insert(flow);
+    }
+    return half_open;
+  };
+  return try_diag<std::set<sockets::Flow>>(look).value_or(std::set<sockets::Flow>());
+}
+
+bool SocketTable::is_jammed() const {
+  return last_call_.valid() && !base::is_ready(last_call_);
+}
+
+template <typename Result>
+std::optional<Result> SocketTable::try_diag(std::function<Result(Diag&)> call) {
+  if (is_jammed()) return std::nullopt;
+  const auto result = std::make_shared<Result>();
+  last_call_ =
+      base::try_without_stalling([result, diag = diag_, call = std::move(call)] { *result = call(*diag); });
+  if (!base::is_ready(last_call_)) return std::nullopt;
+  last_call_.get();
+  return std::move(*result);
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,532 @@
+#include "agent/fleet/check/sweep.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kGrain = 10ms;    // sweeps that fall due within it are merged
+constexpr Time kLately = 150ms;  // a peer that was heard within this is not asked
+// Where a listing takes long, the looks for answers come less often.
+constexpr int kRestPerWork = 8;
+constexpr Time kLongestAnswerDelay = 400ms;
+constexpr Time kStaleQuestion = 1s;
+constexpr int kLeastQuestions = 3;      // on a connection whose peer's address answers
+constexpr Time kWatchingFinished = 1s;  // between two looks at whether such a socket has been written to
+// Each sweep shares these among the peers that it asks. Any VM's answer speaks for its whole host, so many
+// peers need no more than one of each.
+constexpr size_t kQuestionsASweep = 16;
+constexpr size_t kMostQuestions = 4;
+constexpr size_t kPingsASweep = 12;
+constexpr size_t kPleasForAll = 8;  // of a dead VM's sockets, on one of them
+constexpr size_t kPleasForOne = 2;
+// Challenges go on until the socket hears its peer or is reset. The first few come at the socket's own pace.
+constexpr int kEagerChallenges = 20;
+constexpr int kLazyChallenges = 80;
+constexpr Time kLazyChallengeDelay = 2s;
+constexpr Time kLastChallengeDelay = 1min;
+constexpr Time kPromptNote = 100ms;         // after a death, too soon for a next owner to have connections
+constexpr Time kUnpluggedLookFrom = 500ms;  // of asking. Most doubts end sooner, and the look takes a lock
+
+// A finished socket comes last, since its peer may have rightly forgotten it, and would answer with a reset.
+bool heard_earlier(const ListedSocket* one, const ListedSocket* other) {
+  return std::tuple(one->connecting, one->finished, one->heard) <
+         std::tuple(other->connecting, other->finished, other->heard);
+}
+
+bool heard_later(const ListedSocket* one, const ListedSocket* other) {
+  return std::pair(!one->finished, one->heard) > std::pair(!other->finished, other->heard);
+}
+
+}  // namespace
+
+void SweepPlanner::suspect(const Address& peer, Time now) {
+  OpenCase& open = cases_[peer];
+  open.due = now;
+  open.looked = false;
+  if (std::exchange(open.challenges, 0) >= kLazyChallenges) open.next_challenge = kNever;
+}
+
+void SweepPlanner::note_reply(const SocketQuery& reply, Time now) {
+  const auto found = cases_.find(reply.flow.remote.address);
+  if (found == cases_.end()) return;
+  OpenCase& open = found->second;
+  const bool was_claimed = open.queries.finding(reply.cookie).is_claimed;
+  open.queries.note(reply);
+  if (reply.state == SocketQuery::State::kGone ||
+      (reply.is_reply_of_dead() && reply.state != SocketQuery::State::kWasNotDeads && !was_claimed))
+    open.due = std::min(open.due, now + kGrain);
+}
+
+Time SweepPlanner::next_sweep() const {
+  Time next = std::min(full_sweep_, querying_);
+  for (const auto& [peer, open] : cases_) next = std::min(next, open.due);
+  return next;
+}
+
+SweepPlanner::SweepScope SweepPlanner::due(Time now) const {
+  SweepScope scope{.everything = std::min(full_sweep_, querying_) <= now, .peers = {}};
+  for (const auto& [peer, open] : cases_) {
+    if (open.due <= now + kGrain) scope.peers.insert(peer);
+  }
+  return scope;
+}
+
+SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& listing, const Consult& consult,
+                                Time now) {
+  std::map<Address, std::vector<const ListedSocket*>> by_peer;
+  for (const Address& peer : scope.peers) by_peer.try_emplace(peer);
+  for (const ListedSocket& socket : listing.sockets) {
+    if (scope.everything || scope.peers.contains(socket.peer)) by_peer[socket.peer].push_back(&socket);
+  }
+  const bool is_querying = scope.everything && querying_ <= now;
+  if (is_querying) querying_ = kForever;
+  if (scope.everything) {
+    full_sweep_ = kForever;
+    std::erase_if(samples_, [&](const auto& entry) { return !by_peer.contains(entry.first); });
+  }
+
+  for (const auto& [peer, time] : listing.ping_answers) {
+    if (const auto open = cases_.find(peer); open != cases_.end())
+      open->second.heard = std::max(open->second.heard, time);
+  }
+
+  SweepOrders orders;
+  // Any listing reads the answers of all peers, in its scope or not.
+  for (const auto& [peer, asked] : listing.ping_questions) {
+    if (const auto open = cases_.find(peer); open != cases_.end() && open->second.times_pings)
+      orders.for_node.push_back(
+          {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = asked});
+  }
+  std::vector<Sockets> to_ask;
+  for (auto& [peer, sockets] : by_peer) {
+    OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
+    if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
+    open.due = open.second_look > now + kGrain ? open.second_look : kForever;
+    if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
+    if (is_querying) open.query_before = now - kLately;
+    if (!sockets.empty()) {
+      for (const ListedSocket* socket : sockets) {
+        open.heard = std::max(open.heard, socket->heard.value_or(kNever));
+        open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
+      }
+      Hearing hearing{listing, sockets, open.heard, consult(peer, open.heard), open, now};
+      if (hear(peer, sockets, hearing, orders)) to_ask.emplace_back(sockets);
+    }
+    open.planned = open.due;
+    if (open.due == kForever) cases_.erase(peer);
+  }
+  ask(to_ask, orders);
+  return orders;
+}
+
+// Nothing was asked while the agent stood still.
+void SweepPlanner::OpenCase::discount(Time lost) {
+  if (asked_since) *asked_since += lost;
+  if (unanswered_since) *unanswered_since += lost;
+  for (auto& [cookie, questioning] : asked) questioning.began += lost;
+}
+
+// A link may have come back at the very end of the first look that finds it, which can wait long for a lock.
+// Its search for neighbours then takes a second more. So that time runs from the sweep after that look.
+void SweepPlanner::Hearing::look_for_link() {
+  if (listing.is_unplugged && listing.is_unplugged()) {
+    open.unplugged = now;
+    open.looks_to_trust_link = 2;
+  } else if (open.looks_to_trust_link > 0 && now > open.unplugged &&
+             now < open.unplugged + kAskingThroughACut) {
+    open.unplugged = now;
+    --open.looks_to_trust_link;
+  }
+}
+
+bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {
+  return !socket.heard && listing.began + kGrain < open.first_asked.at(socket.cookie) + kTick;
+}
+
+std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket) const {
+  const Time present = open.queries.finding(socket.cookie).present;
+  return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
+}
+
+// A miss proves nothing by itself: a hand-back or CRIU may be rebuilding the other end, or the address may
+// lead elsewhere. The peer may not have finished the handshake, either. So the socket must have been asked,
+// and be older than the news of a death there. If it is only older than a new owner or a partition, the
+// address must have gone on answering too.
+bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
+  const Queries::Finding finding = open.queries.finding(socket.cookie);
+  if (!ruling.has_agent || socket.finished || finding.misses < 2) return false;
+  const bool follows_death = ruling.drained_by != kNever && socket.heard < ruling.drained_by;
+  if (follows_death && predates_death(socket)) return true;
+  if (socket.is_unconfirmed || !(follows_death || predates_change(socket))) return false;
+  const Time asked_from =
+      std::max({finding.first_miss, open.unplugged, follows_death ? kNever : open.unheard});
+  return finding.last_miss >= asked_from + kAskingThroughACut;
+}
+
+bool SweepPlanner::Hearing::predates_change(const ListedSocket& socket) const {
+  return socket.heard && *last_sign(socket) + listing.lag < ruling.challenge_before;
+}
+
+// The kernel measured the silence at some moment of the listing, and a close case is spared.
+bool SweepPlanner::Hearing::predates_death(const ListedSocket& socket) const {
+  if (!socket.heard) return socket.heard_by < ruling.reset_before;
+  const Time heard_by = *last_sign(socket) + listing.lag;
+  return heard_by < ruling.reset_before ||
+         (heard_by < succeeded && !socket.finished && open.elders.contains(socket.cookie));
+}
+
+bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
+                        SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  OpenCase& open = hearing.open;
+  note_elders(hearing);
+  open.times_pings = ruling.wants_ping;
+  if (ruling.wants_ping) {
+    orders.pings.push_back(peer);
+    hearing.look_again(hearing.now + kTick);
+  }
+  if (ruling.needs_claim) spare_unclaimed(sockets, hearing, orders);
+  // An answer before this would look like the dead VM's last words, and the next would come 500 ms later.
+  if (const Time first_question = ruling.reset_before + kGrain; hearing.now < first_question) {
+    hearing.look_again(first_question);
+    return false;
+  }
+  spare_finished(sockets, hearing);
+  spare_strangers(sockets, hearing);
+  if (sockets.empty()) return false;
+  ask_dead_vms_host(peer, hearing, orders);
+  if (hearing.heard + hearing.listing.lag + kGrain >= open.unanswered_since ||
+      hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag) {
+    open.unanswered_since.reset();
+  }
+  const bool is_doubted = needs_asking(hearing);
+  const bool asks = ask_after_death(hearing, orders) || is_doubted;
+  if (asks) {
+    open.doubted_since = std::min(open.doubted_since, hearing.now);
+    open.unanswered_since = open.unanswered_since.value_or(hearing.now);
+    open.last_question = hearing.now;
+  }
+  // What answers at a doubted address may be a next owner.
+  if (ruling.presumption != Presumption::kNone && hearing.heard >= open.doubted_since)
+    ruling.challenge_before = std::max(ruling.challenge_before, open.doubted_since - kLately);
+  sample(peer, hearing, orders);
+  give_verdicts(hearing, orders);
+  return asks;
+}
+
+// A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having
+// heard that, so it has to answer for itself once there is one. After late news, or if the next owner came
+// first, the elders may include its sockets.
+void SweepPlanner::note_elders(Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  OpenCase& open = hearing.open;
+  if (ruling.vacant_since == kNever) {
+    if (ruling.reset_before > open.death - kPromptNote / 2 && open.noted <= open.death + kPromptNote)
+      hearing.succeeded = ruling.challenge_before;
+  } else if (std::exchange(open.death, ruling.vacant_since) != ruling.vacant_since) {
+    open.noted = hearing.listing.began;
+    open.was_vacant = false;
+    open.elders.clear();
+    open.strangers.clear();
+    for (const ListedSocket* socket : hearing.sockets) {
+      if (!socket->connecting) open.elders.insert(socket->cookie);
+    }
+  }
+}
+
+// Its kernel may have bytes left, which a paused VM cannot ask for. The reply says whether it can, and shows
+// how far a queue has let the questions through.
+void SweepPlanner::ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  using enum SocketQuery::State;
+  Ruling& ruling = hearing.ruling;
+  const bool is_early = hearing.now < hearing.open.noted + kAskingThroughACut;
+  if ((is_early && ruling.remains != kNothingRemains) || ruling.answered_until != kForever ||
+      ruling.is_delivering)
+    orders.for_node.push_back({.state = kAskedOfRemains, .flow = {{}, {peer, 0}}, .asked = hearing.now});
+  const bool may_deliver = ruling.remains >= kLinkRemains && hearing.now < hearing.open.death + kLongestDrain;
+  if (may_deliver || (is_early && ruling.remains == kRemainsUnknown))
+    ruling.needs_link = ruling.rests_on_asking = true;
+}
+
+// The dead VM only stands in for the peer. While there is a presumption too, that alone is looked into.
+// Otherwise each socket that its host claims is asked whenever it falls silent, for as long as it lasts.
+void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
+                                   SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  Queries& queries = hearing.open.queries;
+  for (const ListedSocket* socket : sockets) {
+    const Queries::Finding finding = queries.finding(socket->cookie);
+    if (socket->connecting ||
+        (finding.is_claimed ? socket->finished : finding.disclaimed >= ruling.reset_before))
+      continue;
+    const Time first = std::max(hearing.now, ruling.reset_before + kGrain);
+    if (queries.try_to_ask(socket->cookie, first, hearing.now + kGrain))
+      orders.queries_of_dead.push_back(socket);
+    hearing.look_again(queries.next_try(socket->cookie));
+  }
+  if (ruling.presumption != Presumption::kNone) {
+    ruling.reset_before = kNever;
+    return;
+  }
+  std::erase_if(sockets, [&](const ListedSocket* each) {
+    const Queries::Finding finding = queries.finding(each->cookie);
+    const bool may_be_dead = finding.may_be_dead || queries.is_ignored(each->cookie);
+    return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
+  });
+  if (!std::ranges::all_of(sockets, &ListedSocket::finished)) hearing.look_again(hearing.now + kTick);
+  ruling = {.reset_before = hearing.listing.began - kLately, .exited = true, .needs_link = true};
+  hearing.sockets = sockets;
+}
+
+// No call waits on a finished socket, and an error would make its program drop what it has yet to read. So it
+// is left alone unless its peer fell silent in a crash.
+void SweepPlanner::spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  if (ruling.reset_before == kNever) return;
+  const auto is_spared = [&](const ListedSocket* socket) {
+    const bool is_old = !socket->heard || hearing.predates_death(*socket);
+    return socket->finished && (is_old ? ruling.exited : ruling.vacant_since != kNever);
+  };
+  if (std::erase_if(sockets, is_spared) != 0) hearing.look_again(hearing.now + kWatchingFinished);
+  hearing.sockets = sockets;
+}
+
+// A dead VM's kernel only delivers what is left. It takes no more bytes, and does not come back after a
+// silence.
+void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  OpenCase& open = hearing.open;
+  if (ruling.vacant_since == kNever) return;
+  for (const ListedSocket* socket : sockets) {
+    const bool is_elder = open.elders.contains(socket->cookie);
+    const bool was_there = is_elder && open.noted <= open.death + kPromptNote;
+    if (socket->heard < ruling.reset_before || was_there) continue;
+    if ((socket->spoke >= ruling.successor_from && !socket->has_bytes_to_send) ||
+        (open.was_vacant && !is_elder) || socket->heard > open.death + kLongestDrain)
+      open.strangers.insert(socket->cookie);
+  }
+  if (ruling.on_strangers != Presumption::kNone) return;
+  const auto is_strangers = [&](const ListedSocket* socket) {
+    return open.strangers.contains(socket->cookie);
+  };
+  // The case stays open, so that the next news still finds them known.
+  if (std::erase_if(sockets, is_strangers) != 0 && hearing.now + kGrain < open.death + kLongestDrain)
+    hearing.look_again(open.death + kLongestDrain);
+  if (sockets.empty()) open.asked_since.reset();
+  hearing.sockets = sockets;
+}
+
+// While nothing answers at the address, a sample speaks for all its sockets. Otherwise each is asked. Returns
+// whether any socket may be the dead VM's.
+bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
+  auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
+  std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
+  const auto is_old = [&](const ListedSocket* socket) { return hearing.predates_death(*socket); };
+  if (std::ranges::none_of(sockets, is_old)) return false;
+  if (ruling.needs_link) {
+    hearing.look_for_link();
+    if (now < open.unplugged + kAskingThroughACut) ruling.answered_until = kNever;
+  }
+  const bool has_spoken = heard >= ruling.reset_before;
+  const Time wait =
+      has_spoken || ruling.vacant_since == kNever || ruling.owes_bytes() ? kAskingThroughACut : kTick;
+  hearing.vacant = open.unanswered_since && listing.began + kGrain >= *open.unanswered_since + wait &&
+                   ruling.answered_until >= *open.unanswered_since + wait - kTick;
+  open.was_vacant |= hearing.vacant;
+  if (hearing.vacant && now >= ruling.settled_at) return false;
+  hearing.look_again(now + kTick);
+  if (!has_spoken || heard + listing.lag < listing.began - kSocketRest - kTick) {
+    open.asked = std::move(earlier);
+    orders.pleas.insert(orders.pleas.end(), kPleasForAll, *std::ranges::find_if(sockets, is_old));
+    return true;
+  }
+  for (const ListedSocket* socket : sockets) {
+    if (!is_old(socket)) continue;
+    const auto found = earlier.find(socket->cookie);
+    // A socket that the first doubt found silent has been spoken for since then.
+    const Time began = socket->heard < open.doubted_since ? std::min(open.doubted_since, now) : now;
+    Questioning& questioning = open.asked[socket->cookie] =
+        found != earlier.end() ? found->second : Questioning{began};
+    if (++questioning.questions == kLeastQuestions) questioning.enough = now;
+    orders.questions.push_back(socket);
+    orders.pleas.insert(orders.pleas.end(), kPleasForOne, socket);
+  }
+  return true;
+}
+
+// Also decides whether the peer is lost. That takes questions that have had the time for an answer.
+bool SweepPlanner::needs_asking(Hearing& hearing) {
+  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
+  const bool answered = heard + listing.lag >= ruling.doubted_from;
+  const bool lately = answered && heard > listing.began - kLately;
+  if (ruling.presumption == Presumption::kNone || lately) {
+    open.asked_since.reset();
+    open.first_asked.clear();
+    if (ruling.presumption != Presumption::kNone)
+      hearing.look_again(std::max(now, heard + kLately) + kTick / 2);
+    return false;
+  }
+  // Questions from before the agent stood still say nothing of the sockets that there are now.
+  if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
+  open.last_asked = now;
+  const std::map<uint64_t, Time> earlier = std::exchange(open.first_asked, {});
+  for (const ListedSocket* socket : sockets) {
+    if (socket->heard) continue;
+    const auto found = earlier.find(socket->cookie);
+    open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
+  }
+  const bool is_lost = ruling.presumption == Presumption::kLost;
+  if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom))
+    hearing.look_for_link();
+  // A link that has just come back may first have to find its neighbours. What has answered just after a
+  // death may be a next owner too.
+  const bool has_spoken =
+      ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
+  // An idle socket's silence says nothing before it is asked, whereas one with bytes to send asks by itself.
+  const bool is_idle = std::ranges::none_of(sockets, &ListedSocket::has_bytes_to_send);
+  const Time least_asking = heard >= ruling.successor_from || (has_spoken && is_idle) || ruling.owes_bytes()
+                                ? kAskingThroughACut
+                                : kTick;
+  const Time spared_from =
+      std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
+  hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingThroughACut &&
+                 listing.began + kGrain >= *open.asked_since + least_asking &&
+                 ruling.answered_until >= *open.asked_since;
+  if (lost) {
+    open.second_look = now + kSocketRest;
+    hearing.look_again(open.second_look);
+    if (std::ranges::none_of(sockets, [&](const ListedSocket* each) { return hearing.awaits_answer(*each); }))
+      return false;
+  }
+  // A verdict brings a sweep of its own, which should not find the cores busy with these.
+  hearing.look_again(now + (ruling.presumption == Presumption::kLost
+                                ? kTick
+                                : std::clamp(kRestPerWork * listing.lag, kTick, kLongestAnswerDelay)));
+  return true;
+}
+
+void SweepPlanner::sample(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  const ListedSocket& longest = **std::ranges::min_element(hearing.sockets, heard_earlier);
+  if (ruling.presumption != Presumption::kNone || ruling.parted_before == kNever || longest.connecting ||
+      longest.finished || longest.heard >= ruling.parted_before)
+    return;
+  PartitionSample& sample = samples_[peer];
+  if (sample.partition != ruling.parted_before) {
+    sample = {ruling.parted_before, longest.cookie, hearing.now};
+    orders.questions.push_back(&longest);
+  }
+  if (hearing.now + kGrain < sample.asked + kTick) return hearing.look_again(sample.asked + kTick);
+  // One that was reset had been silent far longer, so a coarse clock or a slow listing does no harm.
+  sample.answered |= std::ranges::any_of(hearing.sockets, [&](const ListedSocket* each) {
+    return each->cookie == sample.cookie &&
+           each->heard >= sample.partition - hearing.listing.lag - kSocketRest;
+  });
+  if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
+}
+
+SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  // It never called the dead VM, and the answer of a next owner may be waiting behind its announcement.
+  if (socket.dialled > ruling.last_call) return SocketVerdict::kKeep;
+  if (!hearing.lost && hearing.now < hearing.open.queries.finding(socket.cookie).delivering + kLongestDrain)
+    return SocketVerdict::kKeep;
+  const bool is_spared = ruling.vacant_since != kNever && ruling.on_strangers != Presumption::kLost &&
+                         hearing.open.strangers.contains(socket.cookie);
+  if (hearing.lost && !hearing.awaits_answer(socket) && !is_spared) return SocketVerdict::kReset;
+  if (hearing.is_disowned(socket)) return SocketVerdict::kReset;
+  if (hearing.predates_death(socket)) {
+    const auto asked = hearing.open.asked.find(socket.cookie);
+    // The question of this sweep has had no time for an answer.
+    const bool is_silent = asked != hearing.open.asked.end() && asked->second.questions > kLeastQuestions &&
+                           hearing.listing.began + kGrain >= asked->second.began + kAskingThroughACut &&
+                           ruling.answered_until >= asked->second.enough;
+    return hearing.vacant || is_silent ? SocketVerdict::kReset : SocketVerdict::kKeep;
+  }
+  if (socket.finished) return SocketVerdict::kKeep;
+  // The kernel that lacks the other end then has the last word.
+  if (hearing.open.queries.finding(socket.cookie).misses > 0) return SocketVerdict::kChallenge;
+  if (const std::optional<Time> sign = hearing.last_sign(socket)) {
+    const bool may_be_older = *sign < std::max(ruling.challenge_before, ruling.reset_before);
+    return may_be_older ? SocketVerdict::kChallenge : SocketVerdict::kKeep;
+  }
+  // Without BPF, a challenge would count as the first segment of a rebuilt socket, and so as an answer from
+  // its peer.
+  const bool has_owner = ruling.challenge_before != kNever && ruling.presumption == Presumption::kNone;
+  return has_owner && !socket.connecting ? SocketVerdict::kChallenge : SocketVerdict::kKeep;
+}
+
+void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
+  if (hearing.now < hearing.ruling.settled_at) return hearing.look_again(hearing.ruling.settled_at);
+  OpenCase& open = hearing.open;
+  const bool may_challenge = hearing.now + kGrain >= open.next_challenge;
+  bool in_doubt = false;
+  bool is_at_stake = false;
+  if (hearing.heard < hearing.listing.began - kSocketRest) open.unheard = hearing.now;
+  for (const ListedSocket* socket : hearing.sockets) {
+    const bool is_missed = open.queries.finding(socket->cookie).misses > 0 && !socket->finished;
+    if (is_missed && (hearing.ruling.reset_before != kNever || hearing.predates_change(*socket))) {
+      hearing.look_for_link();
+      orders.pleas.push_back(socket);
+      is_at_stake = true;
+    }
+    const SocketVerdict verdict = verdict_on(*socket, hearing);
+    if (verdict == SocketVerdict::kReset) {
+      orders.resets.push_back(socket);
+      continue;
+    }
+    const bool is_queried = query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
+    if (verdict != SocketVerdict::kChallenge) continue;
+    in_doubt = true;
+    // A kernel that lacks the connection answers each, so under loss more than the socket's pace is of use.
+    if (may_challenge || is_queried)
+      orders.challenges.insert(orders.challenges.end(), is_missed ? 2 : 1, socket);
+  }
+  if (is_at_stake) orders.pings.insert(orders.pings.end(), 2, hearing.sockets[0]->peer);
+  if (!in_doubt) return;
+  open.doubted_since = std::min(open.doubted_since, hearing.now);
+  if (may_challenge) {
+    ++open.challenges;
+    open.next_challenge = hearing.now + (open.challenges < kEagerChallenges  ? kSocketRest
+                                         : open.challenges < kLazyChallenges ? kLazyChallengeDelay
+                                                                             : kLastChallengeDelay);
+  }
+  hearing.look_again(open.next_challenge);
+}
+
+// A socket that has been sent a keepalive first gets the time for an answer.
+bool SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing& hearing,
+                         SweepOrders& orders) {
+  if (!hearing.ruling.has_agent || socket.connecting || socket.finished) return false;
+  const bool is_asked = is_challenged || hearing.predates_death(socket);
+  const bool may_have_missed_reset = socket.held && !hearing.open.queries.finding(socket.cookie).is_unknown &&
+                                     hearing.last_sign(socket).value_or(kNever) < hearing.open.query_before;
+  if (!is_asked && !may_have_missed_reset) return false;
+  Queries& queries = hearing.open.queries;
+  const bool is_due =
+      queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kTick : 0ms), hearing.now + kGrain);
+  if (is_due) orders.queries.push_back(&socket);
+  hearing.look_again(queries.next_try(socket.cookie));
+  return is_due;
+}
+
+void SweepPlanner::ask(const std::vector<Sockets>& peers, SweepOrders& orders) {
+  for (const Sockets& sockets : peers) {
+    // The sockets that have been silent longest are the ones whose peers are free to answer.
+    std::vector<const ListedSocket*> chosen(
+        std::min(sockets.size(), std::clamp<size_t>(kQuestionsASweep / peers.size(), 1, kMostQuestions)));
+    std::ranges::partial_sort_copy(sockets, chosen, heard_earlier);
+    // The one that was heard last is the likeliest to be a next owner's.
+    const ListedSocket* latest = *std::ranges::min_element(sockets, heard_later);
+    if (std::ranges::count(chosen, latest) == 0) chosen.push_back(latest);
+    std::ranges::copy_if(chosen, std::back_inserter(orders.questions), [&](const ListedSocket* socket) {
+      return !socket->connecting && (!socket->finished || chosen[0]->finished);
+    });
+    orders.pings.insert(orders.pings.end(), std::max<size_t>(1, kPingsASweep / peers.size()),
+                        sockets[0]->peer);
+  }
+}
+
+}  // namespace nearwire::fleet

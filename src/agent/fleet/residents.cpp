@@ -1,0 +1,318 @@
+// How a CrashMonitor follows the lives of this host's VMs.
+#include <asio/post.hpp>
+
+#include "agent/fleet/check/remains.hpp"
+#include "agent/fleet/monitor.hpp"
+#include "base/error.hpp"
+#include "base/log.hpp"
+#include "sockets/namespaces.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+// How long a host answers for a VM that has left it, if no other announces the arrival.
+constexpr Time kUnclaimed = 60s;
+
+std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
+  std::vector<AddressKey> keys;
+  keys.reserve(vm.addresses.size());
+  for (const Address& address : vm.addresses) keys.push_back({hash_of(vm.tenant), address});
+  return keys;
+}
+
+// At the latest. It may have had another host's own tenant.
+Time departure_of(const MonitoredVm& vm, const Directory& directory) {
+  std::vector<Time> times;
+  for (const Address& address : vm.addresses) {
+    for (const Directory::Dossier* known : directory.with_address(address)) {
+      if (known->departed && known->record.incarnation == vm.incarnation) times.push_back(known->departed_by);
+    }
+  }
+  return times.empty() ? steady_now() : std::ranges::max(times);
+}
+
+}  // namespace
+
+void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
+  const uint64_t tenant = hash_of(vm.tenant);
+  Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
+  for (const Address& address : vm.forward ? vm.addresses : sockets::link_local_addresses(vm.netns)) {
+    if (std::ranges::count(vm.addresses, address) == 0) resident.keys.push_back({tenant, address});
+  }
+
+  const bool is_host = !vm.forward && std::filesystem::equivalent(fmt::format("/proc/self/fd/{}", vm.netns),
+                                                                  "/proc/thread-self/ns/net");
+
+  const std::lock_guard lock(mutex_);
+  if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
+    const bool unseen = !departed && found_ended_.contains(vm.pid);
+    if (unseen) silence_unwatched(vm, inherited_watch_);
+    asio::post(loop_, [this, vm, unseen] { gone_(vm.name, vm.admission, unseen); });
+    return;
+  }
+  // Another VM may have taken an address over since this one departed.
+  std::erase_if(resident.keys, [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return departed && known != nullptr && known->incarnation != vm.incarnation;
+  });
+  const Time left_by = departure_of(vm, node_.directory());
+  if (vm.forward) {
+    sweeper_.add(vm.name, {tenant, resident.keys, vm.forward});
+  } else {
+    sweeper_.add(vm.name, tenant, vm.netns, resident.keys);
+    overhearer_.add(vm.name, vm.netns);
+  }
+  if (const auto old = vms_.find(vm.name); old != vms_.end()) {
+    Resident given_up = old->second.resident;
+    std::erase_if(given_up.keys,
+                  [&](const AddressKey& key) { return std::ranges::count(resident.keys, key) != 0; });
+    node_.directory().end(given_up, VmFate::kRemoved, steady_now());
+  }
+  const Time seen_alive = arrival == Arrival::kRestored  ? inherited_watch_
+                          : resident.anchor.started != 0 ? steady_now()
+                                                         : kNever;
+  vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed},
+                   vm.admission,
+                   seen_alive,
+                   is_host};
+  if (departed) node_.depart(resident, steady_now());
+  ended_.erase(vm.name);
+  left_.erase(vm.name);
+  if (arrival == Arrival::kRestored) return;
+  sweeper_.note_arrival(vm.name, left_by);  // it may have missed rulings on its way here
+  commit();
+  asio::post(loop_, [this, anchor = resident.anchor] {
+    watch_anchors();
+    // Its end may have been reported already, for an earlier registration.
+    if (has_ended(anchor)) anchor_ended(anchor, kNever);
+  });
+}
+
+void CrashMonitor::resume() {
+  const std::lock_guard lock(mutex_);
+  has_resumed_ = true;
+  sweeper_.suspect(strangers_.with_aliases(node_.unsettled_addresses(steady_now())));
+  commit();
+  asio::post(loop_, [this] { watch_anchors(); });
+}
+
+void CrashMonitor::depart(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = vms_.find(name);
+  if (found == vms_.end()) return;
+  found->second.departed = true;
+  node_.depart(found->second.resident, steady_now());
+  commit();
+}
+
+void CrashMonitor::await_restore(const std::string& name, Time limit) {
+  const std::lock_guard lock(mutex_);
+  const auto found = vms_.find(name);
+  if (found == vms_.end() || !found->second.departed) return;
+  found->second.is_being_dumped = true;
+  const Resident& vm = found->second.resident;
+  Resident dumped{{}, vm.incarnation, limit != Time() ? awaited_for(limit) : vm.anchor};
+  for (const AddressRecord& record : hosted(vm)) dumped.keys.push_back(record.key);
+  node_.directory().claim(dumped, Arrival::kNew, steady_now());
+  node_.depart(dumped, steady_now());
+  commit();
+}
+
+std::vector<AddressRecord> CrashMonitor::awaited() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<AddressRecord> records;
+  for (const AddressKey& key : awaited_) {
+    const AddressRecord* known = node_.directory().find(key);
+    if (known != nullptr && known->is_awaited()) records.push_back(*known);
+  }
+  return records;
+}
+
+void CrashMonitor::index_if_awaited(const AddressKey& key) {
+  const AddressRecord* known = node_.directory().find(key);
+  known != nullptr && known->is_awaited() ? void(awaited_.insert(key)) : void(awaited_.erase(key));
+}
+
+bool CrashMonitor::remove(const std::string& name, Exit exit) {
+  const std::lock_guard lock(mutex_);
+  const auto removed = vms_.extract(name);
+  if (!removed && exit == Exit::kCrashed && left_.contains(name)) {
+    for (const AddressKey& key : let_go(left_.at(name)))
+      node_.directory().revise(key, VmFate::kDead, steady_now());
+    for (const AddressRecord& record : hosted(left_.at(name))) node_.process_ended(record, steady_now());
+    commit();
+  }
+  if (!removed) return false;
+  LocalVm& vm = removed.mapped();
+  ended_.erase(name);
+  const bool is_awaited = std::ranges::any_of(hosted(vm.resident), &AddressRecord::is_awaited);
+  if (is_awaited && exit != Exit::kCrashed) exit = Exit::kStopped;
+  // Its sockets are only noted, since they may be delivering or have other holders.
+  if (exit == Exit::kEnded && !vm.departed) sweeper_.note_crash(name, spare_other_addresses({}));
+  if (exit == Exit::kDisconnected) {
+    if (!vm.departed) sweeper_.note_crash(name, spare_other_addresses(vm.resident.keys));
+    exit = Exit::kEnded;
+  }
+  // Once another host has announced a departed VM, its namespace may be running there.
+  if (exit == Exit::kCrashed && vm.departed && transport_) receive();
+  if (exit == Exit::kCrashed && (!vm.departed || !hosted(vm.resident).empty())) sweeper_.note_crash(name);
+  if (exit == Exit::kEnded && vm.resident.anchor.pid == 0) vm.resident.anchor = kExited;
+  sweeper_.remove(name);
+  overhearer_.remove(name);
+  if (exit == Exit::kCrashed || (!vm.departed && (exit == Exit::kEnded || has_ended(vm.resident.anchor)))) {
+    node_.directory().end(vm.resident, VmFate::kDead, steady_now());
+  } else if (exit == Exit::kEnded) {
+    for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
+    if (identity_.alone) left_[name] = vm.resident;
+  } else if (!vm.departed || (identity_.alone && !is_awaited)) {
+    node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
+  } else {
+    left_[name] = vm.resident;
+  }
+  commit();
+  asio::post(loop_, [this] { watch_anchors(); });
+  return true;
+}
+
+void CrashMonitor::silence(const MonitoredVm& vm, Time dead_by) {
+  const std::lock_guard lock(mutex_);
+  const bool has_next_run = std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return known != nullptr && known->fate != VmFate::kDead;
+  });
+  if (!has_next_run) silence_unwatched(vm, dead_by);
+}
+
+void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {
+  const std::lock_guard lock(mutex_);
+  sweeper_.note_loss();
+  const std::vector<AddressKey> keys = keys_of(vm);
+  for (AddressRecord record : node_.directory().hosted()) {
+    const bool is_link_local = record.key.tenant == hash_of(vm.tenant) && record.key.address.is_link_local();
+    if (record.incarnation != vm.incarnation || record.is_awaited() ||
+        (!is_link_local && std::ranges::count(keys, record.key) == 0))
+      continue;
+    if (exit == Exit::kStopped) {
+      node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, steady_now());
+    } else if (record.anchor.pid == 0) {
+      record.anchor = kExited;
+      node_.process_ended(record, steady_now());
+    }
+  }
+  commit();
+}
+
+bool CrashMonitor::is_on_record(const MonitoredVm& vm) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(keys_of(vm), [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return known != nullptr && known->incarnation == vm.incarnation &&
+           (known->fate == VmFate::kRunning || known->anchor == kVanished);
+  });
+}
+
+bool CrashMonitor::has_owner(const MonitoredVm& vm) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return known != nullptr && known->fate == VmFate::kRunning;
+  });
+}
+
+// Those of its records that still have it running here.
+std::vector<AddressRecord> CrashMonitor::hosted(const Resident& vm) {
+  std::vector<AddressRecord> records;
+  for (const AddressKey& key : vm.keys) {
+    const AddressRecord* known = node_.directory().find(key);
+    if (known != nullptr && known->incarnation == vm.incarnation && known->fate == VmFate::kRunning &&
+        known->host.boot == identity_.self.boot) {
+      records.push_back(*known);
+    }
+  }
+  return records;
+}
+
+// With no fleet, its addresses that have left this host and are not known to be dead.
+std::vector<AddressKey> CrashMonitor::let_go(const Resident& vm) {
+  std::vector<AddressKey> keys;
+  std::ranges::copy_if(vm.keys, std::back_inserter(keys), [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return identity_.alone && known != nullptr && known->incarnation == vm.incarnation &&
+           (known->fate == VmFate::kRemoved || known->anchor == kVanished);
+  });
+  return keys;
+}
+
+// With no fleet nobody can announce a migrated VM, so one that goes on answering has arrived.
+void CrashMonitor::note_heard_alone(const AddressKey& peer, Time heard) {
+  const AddressRecord* known = node_.directory().find(peer);
+  if (known == nullptr || known->anchor != kVanished || heard < known->since + kPatience) return;
+  node_.directory().revise(peer, VmFate::kRemoved, steady_now());
+  asio::post(loop_, [this] {
+    const std::lock_guard lock(mutex_);
+    commit();
+  });
+}
+
+void CrashMonitor::watch_anchors() {
+  std::set<Anchor> anchors;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const AddressRecord& record : node_.directory().hosted()) anchors.insert(record.anchor);
+    for (const auto& [name, vm] : vms_) anchors.insert(vm.resident.anchor);
+  }
+  anchors_.watch(anchors);
+}
+
+// `seen_alive` is as in Anchors::Ended.
+void CrashMonitor::note_crash(const std::string& name, Time seen_alive) {
+  if (seen_alive != kNever)
+    sweeper_.note_crash(name, seen_alive == kForever ? Sparing() : spare_next_run(seen_alive));
+}
+
+void CrashMonitor::silence_unwatched(const MonitoredVm& vm, Time seen_alive) {
+  sweeper_.add(vm.name, 0, vm.netns, keys_of(vm));
+  note_crash(vm.name, seen_alive);
+  sweeper_.remove(vm.name);
+}
+
+void CrashMonitor::anchor_ended(const Anchor& anchor, Time seen_alive) {
+  const std::lock_guard lock(mutex_);
+  note_end(anchor);
+  for (const auto& [name, vm] : vms_) {
+    if (vm.resident.anchor != anchor) continue;
+    if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
+    if (!vm.departed) note_crash(name, std::max(seen_alive, vm.seen_alive));
+    ended_.emplace(name, !vm.departed && seen_alive != kForever);
+  }
+  commit();
+}
+
+void CrashMonitor::note_end(const Anchor& anchor) {
+  for (const AddressRecord& record : node_.directory().hosted()) {
+    if (record.anchor != anchor) continue;
+    log::info(node_.directory().dossier(record.key)->departed ? "vm_missing" : "vm_process_ended",
+              {{"address", record.key.address.text()}, {"pid", anchor.pid}});
+    node_.process_ended(record, steady_now());
+  }
+}
+
+void CrashMonitor::give_up_unclaimed(Time now) {
+  std::erase_if(left_, [this](const auto& entry) {
+    return hosted(entry.second).empty() && let_go(entry.second).empty();
+  });
+  const auto earlier = std::exchange(unclaimed_, {});
+  for (const AddressRecord& record : node_.departures()) {
+    const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {
+      return entry.second.resident.incarnation == record.incarnation &&
+             std::ranges::count(entry.second.resident.keys, record.key) > 0;
+    });
+    if (is_registered || record.is_awaited()) continue;
+    const std::pair which(record.key, record.version);
+    const Time since = unclaimed_[which] = earlier.contains(which) ? earlier.at(which) : now;
+    if (now - since >= kUnclaimed)
+      node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
+  }
+}
+
+}  // namespace nearwire::fleet

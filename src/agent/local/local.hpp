@@ -1,0 +1,108 @@
+// The agent's part in one kernel. It knows no pairs, budgets or fleet: see messages/messages.hpp.
+#pragma once
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "agent/channels/lease.hpp"
+#include "agent/local/door.hpp"
+#include "agent/local/examiner.hpp"
+#include "agent/local/map_watch.hpp"
+#include "agent/local/survey.hpp"
+#include "agent/local/takers.hpp"
+#include "agent/placement/homes.hpp"
+
+namespace nearwire::agent {
+
+class Local : Session::Handler {
+ public:
+  static constexpr size_t kMostSessionsInVm = 2048;
+
+  // `notes` is the folder for the notes of hand-backs.
+  Local(Rota& rota, RunningTotals& totals, const LeaseSigner& signer, const std::filesystem::path& notes,
+        to_broker::Line broker);
+
+  void hear(to_local::Message message);
+
+  // Brings the totals up to date.
+  void count();
+  // Guests believe the result for a second.
+  void look_for_socket_maps();
+  // The guests keep their rings for that long, or for good if another agent adopts them by then.
+  void announce_stop(std::chrono::seconds grace);
+  Homes& homes() { return homes_; }
+  sockets::HandBackService& hand_backs() { return hand_backs_; }
+  // For reports.
+  [[nodiscard]] const Site& site(VmId vm) const { return *sites_.at(vm); }
+
+  // For the agent inside a VM to replace.
+  std::function<std::vector<DeviceChannel>()> device_channels = [] { return std::vector<DeviceChannel>(); };
+
+ private:
+  static constexpr size_t kMostProbingThreads = 1024;  // a VM can keep one stuck
+
+  using Surveys = std::map<Site*, std::shared_ptr<Survey>>;
+
+  // local.cpp: VMs and their doors.
+  void act(to_local::AddVm& message);
+  void act(to_local::DropVm& message);
+  void act(to_local::TakeDoor& message, Site& site);
+  static void act(to_local::OpenDoor& message, Site& site);
+  void act(to_local::OpenPartingDoor& message, Site& site);
+  static void act(to_local::ShutDoors& message, Site& site);
+  void act(to_local::AwaitStragglers& message, Site& site);
+  void act(to_local::AskFirewalls& message);
+  void act(to_local::AnswerTaker& message);
+  Door::Handlers handlers_for(Site& site);
+  void note_taking(Site& site, Door::Taker taker);
+  void watch_last_straggler(Site& site);
+
+  // sessions.cpp: processes, and their sockets.
+  void act(to_local::Dismiss& message, Site& site);
+  void act(to_local::Examine& message, Site& site);
+  void act(to_local::Arrival& message);
+  void act(to_local::Tell& message, Session& session);
+  static void act(to_local::Notify& message, Session& session);
+  void act(to_local::HangUp& message, Session& session);
+  static void act(to_local::ResetOnClose& message, Session& session);
+  void act(to_local::Probe& message, Session& session);
+  static void act(to_local::Widen& message, Session& session);
+  void act(to_local::BeginSeal& message);
+  void act(to_local::EndSeal& message);
+  void said(Session& session, const Request& request) override;
+  void ended(Session& session) override;
+  static bool has_room_for_session(const Site& site);
+  Session& begin_session(Site& site, Session::Greeting greeting);
+  void greet(Site& site, Session::Greeting greeting);
+  void name_group(Session& session);
+  void close(Session& session);
+
+  // recovery.cpp: what earlier agents have left.
+  void act(to_local::SealOrphans& message, Site& site);
+  void act(to_local::Recover& message);
+  // Returns the inodes of the channels that it has told the broker of.
+  std::unordered_set<ino_t> find_channels(const Surveys& surveys);
+  // Null if the VM has no room for one.
+  Session* absent_session_for(Site& site, FoundGuest& guest);
+  void count(const Survey& found, const std::string& vm);
+
+  Rota& rota_;
+  RunningTotals& totals_;
+  LeaseSigner signer_;
+  to_broker::Line broker_;
+  Hearing hearing_{rota_.loop()};
+  base::JobQueue probing_{kMostProbingThreads};
+  MapWatch maps_{rota_.loop()};
+  Homes homes_{rota_.loop()};
+  sockets::HandBackService hand_backs_;
+  Examiner examiner_{rota_.loop(), broker_};
+  std::map<VmId, std::unique_ptr<Site>> sites_;
+  std::unordered_map<SessionId, Session*> sessions_;
+  std::map<std::pair<const Site*, pid_t>, Session*> absent_;           // some of those
+  std::set<const Session*> told_of_far_;                               // likewise
+  std::unordered_multimap<uint64_t, std::shared_ptr<Pager>> sealing_;  // by channel, until EndSeal
+  std::map<Ticket, std::packaged_task<void()>> takings_;               // until AnswerTaker
+  uint64_t numbers_ = 0;                                               // of sessions and takings
+};
+
+}  // namespace nearwire::agent

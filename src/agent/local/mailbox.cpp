@@ -1,0 +1,50 @@
+#include "agent/local/mailbox.hpp"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/processes/process.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+// No process gets this far between two counts, and one that says so could make the host's totals wrap around.
+constexpr uint64_t kGarbage = uint64_t{1} << 48;
+
+uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t> wire::Totals::*figure) {
+  uint64_t total = 0;
+  for (const wire::Totals& shard : mailbox.totals) total += (shard.*figure).load();
+  if (total == (mailbox.counted.*figure).load()) return 0;
+  const uint64_t uncounted = total - std::min(total, (mailbox.counted.*figure).exchange(total));
+  return uncounted < kGarbage ? uncounted : 0;
+}
+
+}  // namespace
+
+bool is_bell(int descriptor) {
+  return socket_option<int>(descriptor, SO_DOMAIN) == AF_UNIX &&
+         socket_option<int>(descriptor, SO_TYPE) == SOCK_DGRAM;
+}
+
+std::optional<double> count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {
+  const uint64_t on_rings = take_uncounted(mailbox, &wire::Totals::ring_bytes);
+  const uint64_t on_tcp = take_uncounted(mailbox, &wire::Totals::tcp_bytes);
+  totals.add_bytes(vm, on_rings, on_tcp);
+  totals.add_ring_writes(vm, take_uncounted(mailbox, &wire::Totals::ring_writes), on_rings);
+  totals.add_spin(vm, take_uncounted(mailbox, &wire::Totals::spin_nanoseconds));
+  if (on_rings == 0 && on_tcp == 0) return std::nullopt;
+  return static_cast<double>(on_rings) / (static_cast<double>(on_rings) + static_cast<double>(on_tcp));
+}
+
+std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {
+  std::vector<wire::SocketRecord> records(std::min(count, wire::Mailbox::kSockets));
+  if (pread(memfd, records.data(), records.size() * sizeof records[0], wire::Mailbox::kBytes) < 0) {
+    return {};
+  }
+  std::erase_if(records, [](const wire::SocketRecord& record) { return record.descriptor() < 0; });
+  return records;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,14 @@
+// Gets a departed VM ready for CRIU. The calls may stall.
+#pragma once
+
+#include "agent/common/netns.hpp"
+#include "control/checkpoint.hpp"
+
+namespace nearwire::agent {
+
+// Has its processes let go of their channels. Returns those that have not.
+std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience);
+// The same, and reads all that the kernel has for a Checkpoint.
+control::Checkpoint pack(const Netns& netns, std::chrono::milliseconds patience);
+
+}  // namespace nearwire::agent

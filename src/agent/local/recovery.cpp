@@ -1,0 +1,195 @@
+#include <fcntl.h>
+
+#include <algorithm>
+#include <list>
+#include <mutex>
+
+#include "agent/local/local.hpp"
+#include "agent/local/orphans.hpp"
+#include "base/log.hpp"
+#include "base/standstill.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using Outcome = to_broker::OrphansSealed::Outcome;
+
+// Seals all that the namespace's processes have mapped, and leaves the last survey in `found`.
+Sealed seal_namespace(ino_t netns, const LeaseSigner& signer, const Errands& closings, Survey& found) {
+  constexpr int kMostSurveys = 16;
+  Sealed sealed = Sealed::kUncertain;
+  for (int surveys = 0; sealed == Sealed::kUncertain && surveys < kMostSurveys; ++surveys) {
+    found = survey(Residents(netns, ProcessListing()), 0, closings);
+    sealed = seal_orphans(found, {}, signer);
+  }
+  invite(found);
+  return sealed;
+}
+
+Outcome outcome_of(Sealed sealed) {
+  return sealed == Sealed::kAll ? Outcome::kAll : Outcome::kNotAll;
+}
+
+void note_idle_guests(Site& site, const Survey& found) {
+  for (const FoundGuest& guest : found.guests) site.idle_guests.add(guest.task, guest.bell);
+}
+
+// Runs each VM's job, and passes `take` the results. It gives up on one that has come to a standstill, and on
+// all after a time that healthy VMs never need.
+template <typename Result, typename Take>
+void run_for_each(const base::JobQueue& queue, const std::map<Site*, std::function<Result()>>& jobs,
+                  Take take) {
+  struct Started {
+    Site* site;
+    std::shared_ptr<std::atomic<pid_t>> thread = std::make_shared<std::atomic<pid_t>>();
+    std::future<Result> result{};
+    base::Standstill standstill{};
+  };
+  std::list<Started> awaited;
+  for (const auto& [site, job] : jobs) {
+    Started& started = awaited.emplace_back(Started{site});
+    started.result = queue.start([job = job, thread = started.thread] { return *thread = gettid(), job(); });
+  }
+  const auto deadline = Clock::now() + std::chrono::seconds(3);
+  while (!awaited.empty() && Clock::now() < deadline) {
+    if (awaited.front().result.wait_for(base::Standstill::kBetweenLooks) == std::future_status::ready) {
+      take(*awaited.front().site, awaited.front().result.get());
+      awaited.pop_front();
+    } else {
+      awaited.remove_if([](Started& each) {
+        return *each.thread != 0 && each.standstill.look_at(*each.thread) && !base::is_ready(each.result);
+      });
+    }
+  }
+  for (Started& each : awaited) {
+    if (base::is_ready(each.result)) take(*each.site, each.result.get());
+  }
+}
+
+bool is_open(const ChannelFile& file) {
+  return file.memory().header.state.load() == 0 && file.memory().grants.unfinished.load() == 0;
+}
+
+}  // namespace
+
+void Local::act(to_local::SealOrphans& message, Site& site) {
+  const auto found = std::make_shared<Survey>();
+  site.errands.add([found, netns = site.netns->inode, closings = site.closings,
+                    signer = signer_] { return seal_namespace(netns, signer, closings, *found); },
+                   [this, found, message, name = site.name](std::future<Sealed> sealed) {
+                     count(*found, name);
+                     if (sites_.contains(message.vm)) note_idle_guests(*sites_.at(message.vm), *found);
+                     *found = {};  // the agent may map nothing of a VM whose departure it confirms
+                     broker_(to_broker::OrphansSealed{message.vm, message.ticket, outcome_of(sealed.get())});
+                   });
+}
+
+// Each step waits for all VMs, since a channel has two ends, but not for long. Nothing else is waiting yet.
+void Local::act(to_local::Recover& message) {
+  hand_backs_.take_over_notes(
+      [this](uint64_t cookie) {
+        const auto found =
+            std::ranges::find(sites_, cookie, [](const auto& entry) { return entry.second->netns->cookie; });
+        return base::Descriptor(
+            found == sites_.end() ? -1 : fcntl(found->second->netns->descriptor.get(), F_DUPFD_CLOEXEC, 0));
+      },
+      borrow_from_any_holder);
+
+  const auto listing = std::make_shared<ProcessListing>();
+  to_broker::OlderNamespaces older;
+  for (const Located& process : listing->processes) older.inodes.insert(process.netns);
+  broker_(std::move(older));
+
+  // One thread as a rule. The programs are running, and a thread for each VM would take all their cores.
+  const base::JobQueue queue(std::max<size_t>(message.vms.size(), 1));
+  // The VMs share the work of asking after the processes that start meanwhile.
+  const auto residents_of = [listing, mutex = std::make_shared<std::mutex>()](ino_t netns) {
+    const std::lock_guard lock(*mutex);
+    listing->update();
+    return Residents(netns, *listing);
+  };
+  std::map<Site*, std::function<Survey()>> surveying;
+  for (const auto& [vm, ticket] : message.vms) {
+    Site& site = *sites_.at(vm);
+    surveying[&site] = [residents_of, signer = signer_.id(), netns = site.netns->inode,
+                        closings = site.closings, descriptors = site.descriptors] {
+      return survey(residents_of(netns), signer, closings, descriptors);
+    };
+  }
+  Surveys surveys;
+  run_for_each(queue, surveying, [&](Site& site, Survey found) {
+    note_idle_guests(site, found);
+    surveys[&site] = std::make_shared<Survey>(std::move(found));
+  });
+
+  const auto kept = std::make_shared<const std::unordered_set<ino_t>>(find_channels(surveys));
+  std::map<Site*, std::function<Sealed()>> sealing;
+  for (const auto& [site, found] : surveys) {
+    sealing[site] = [found = found, kept, signer = signer_] {
+      const Sealed sealed = seal_orphans(*found, *kept, signer);
+      invite(*found);
+      return sealed;
+    };
+  }
+  run_for_each(queue, sealing, [&](Site& site, Sealed sealed) {
+    count(*surveys.at(&site), site.name);
+    broker_(to_broker::OrphansSealed{site.id, message.vms.extract(site.id).mapped(), outcome_of(sealed)});
+  });
+  for (const auto& [vm, ticket] : message.vms)
+    broker_(to_broker::OrphansSealed{vm, ticket, Outcome::kGivenUp});
+}
+
+Session* Local::absent_session_for(Site& site, FoundGuest& guest) {
+  const std::pair key(&site, guest.task);
+  if (const auto found = absent_.find(key); found != absent_.end()) return found->second;
+  if (!has_room_for_session(site)) return nullptr;
+  FoundGuest::Files files = std::move(guest.files.value());
+  Session& session = begin_session(site, {{}, files.process, std::move(files.mailbox), guest.pager});
+  name_group(session);
+  return absent_[key] = &session;
+}
+
+std::unordered_set<ino_t> Local::find_channels(const Surveys& surveys) {
+  struct Holder {
+    Site* site;
+    FoundGuest* guest;
+    const FoundChannel* found;
+  };
+  // Only the two processes in its name count: their forked children may have a channel mapped too.
+  std::map<ino_t, std::array<std::optional<Holder>, 2>> holders;
+  for (const auto& [site, survey] : surveys) {
+    for (FoundGuest& guest : survey->guests) {
+      if (!guest.files || guest.pager->mailbox().wire_version != wire::kVersion) continue;
+      for (const FoundChannel& found : guest.channels) {
+        for (const int side : {0, 1}) {
+          if (found.name.pids[side] == guest.task) holders[found.memfd.inode][side] = {site, &guest, &found};
+        }
+      }
+    }
+  }
+  std::unordered_set<ino_t> inodes;
+  std::unordered_set<uint64_t> ids;
+  for (const auto& [inode, by_side] : holders) {
+    const auto& [one, other] = by_side;
+    if (!one || !other || !one->found->file || !is_open(*one->found->file) ||
+        ids.contains(one->found->name.id))
+      continue;
+    const std::array sessions{absent_session_for(*one->site, *one->guest),
+                              absent_session_for(*other->site, *other->guest)};
+    if (sessions[0] == nullptr || sessions[1] == nullptr) continue;
+    broker_(to_broker::Found{one->found->name, one->found->file, {sessions[0]->id(), sessions[1]->id()}});
+    ids.insert(one->found->name.id);
+    inodes.insert(inode);
+  }
+  if (!inodes.empty()) log::info("channels_adopted", {{"channels", inodes.size()}});
+  return inodes;
+}
+
+void Local::count(const Survey& found, const std::string& vm) {
+  for (const FoundGuest& guest : found.guests) {
+    if (guest.pager && guest.pager->mailbox().wire_version == wire::kVersion)
+      count_bytes(guest.pager->mailbox(), totals_, vm);
+  }
+}
+
+}  // namespace nearwire::agent

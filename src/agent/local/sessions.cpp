@@ -1,0 +1,209 @@
+#include "agent/local/loans.hpp"
+#include "agent/local/local.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+auto job_for(to_local::ResetOnClose& message, const Session& session) {
+  return [message = std::move(message), process = session.shared_process(),
+          netns = session.site().netns->inode] { reset_on_close(*process, message.readers, netns); };
+}
+
+// So many of its calls would go over TCP during a rest that a round of its own is cheaper.
+bool is_urgent(const wire::Offer& offer) {
+  constexpr int kCallsForRound = 16;
+  return offer.gap * kCallsForRound < Hearing::kRest.count();
+}
+
+}  // namespace
+
+// Sessions leave half of the VM's descriptors for its channels and hand-backs.
+bool Local::has_room_for_session(const Site& site) {
+  const auto others = std::ssize(site.sessions);
+  return std::cmp_less(others, kMostSessionsInVm) &&
+         others * Session::kDescriptors <= site.descriptors->room();
+}
+
+Session& Local::begin_session(Site& site, Session::Greeting greeting) {
+  Session::Handler& handler = *this;
+  const auto session =
+      std::make_shared<Session>(hearing_, SessionId{++numbers_}, site, handler, std::move(greeting));
+  const pid_t pid = session->process().pid();
+  session->mailbox().agent_features.store(wire::Mailbox::kAgentFeatures);
+  session->mailbox().seconds_to_leave.store(0);
+  session->mailbox().mapless_at.store(0);  // it may be of another machine
+  site.sessions.insert(session);
+  sessions_.emplace(session->id(), session.get());
+  site.idle_guests.remove(pid);
+  homes_.add(session->mailbox().home, pid, [&site](auto job) { site.errands.add(std::move(job)); });
+  broker_(to_broker::Began{site.id, session->id(), pid});
+  session->start();
+  return *session;
+}
+
+void Local::greet(Site& site, Session::Greeting greeting) {
+  site.idle_guests.remove(greeting.process->pid());
+  if (auto absent = absent_.extract({&site, greeting.process->pid()})) {
+    Session& session = *absent.mapped();
+    if (session.is_continued_by(greeting)) {
+      session.resume(std::move(greeting));
+      return broker_(to_broker::Resumed{session.id()});
+    }
+    ended(session);
+  }
+  if (has_room_for_session(site)) {
+    begin_session(site, std::move(greeting));
+    return;
+  }
+  // With no notice in its mailbox, the guest calls again ever less often.
+  count_bytes(greeting.pager->mailbox(), totals_, site.name);
+  log::debug("session_refused", {{"vm", site.name}, {"pid", greeting.process->pid()}});
+  site.discard(std::move(greeting.socket));
+}
+
+// Many processes never offer, and are spared the look.
+void Local::name_group(Session& session) {
+  if (std::exchange(session.is_group_named, true)) return;
+  broker_(to_broker::InGroup{session.id(), MemoryGroup::of(session.process().read("cgroup"))});
+}
+
+void Local::said(Session& session, const Request& request) {
+  const auto pass_on = [&]<typename Message>(const Message& message) {
+    if constexpr (std::is_same_v<Message, wire::Offer>) {
+      name_group(session);
+      session.note_urgency(is_urgent(message));
+    }
+    if constexpr (std::is_same_v<Message, wire::Unread>) {
+      session.note_urgency(true);
+      broker_(to_broker::Unread{session.site().id, message});
+    } else if constexpr (std::is_constructible_v<decltype(to_broker::Said::message), Message>) {
+      broker_(to_broker::Said{session.id(), message});
+    } else if constexpr (!std::is_same_v<Message, Unknown>) {
+      log::debug("guest_dropped", {{"vm", session.site().name}, {"pid", session.process().pid()}});
+      ended(session);
+    }
+  };
+  std::visit(pass_on, request);
+}
+
+void Local::ended(Session& session) {
+  const auto absent = absent_.find({&session.site(), session.process().pid()});
+  if (absent != absent_.end() && absent->second == &session) absent_.erase(absent);
+  if (session.stop_hearing()) broker_(to_broker::Ended{session.id(), session.has_ended()});
+}
+
+void Local::close(Session& session) {
+  ended(session);  // the broker may not have heard that it began
+  Site& site = session.site();
+  count_bytes(session.mailbox(), totals_, site.name);
+  homes_.remove(session.mailbox().home);
+  session.close();
+  told_of_far_.erase(&session);
+  sessions_.erase(session.id());
+  site.sessions.erase(session.shared_from_this());
+}
+
+void Local::act(to_local::HangUp& /*message*/, Session& session) {
+  close(session);
+}
+
+void Local::act(to_local::Dismiss& /*message*/, Site& site) {
+  if (!site.sessions.empty()) site.idle_guests.forget_ended();
+  while (!site.sessions.empty()) {
+    Session& session = **site.sessions.begin();
+    const Process& process = session.process();
+    site.idle_guests.add(process.pid(),
+                         IdleGuests::bell_of(process, session.mailbox().bell_descriptor.load()));
+    close(session);
+  }
+}
+
+void Local::announce_stop(std::chrono::seconds grace) {
+  const uint64_t now = __builtin_ia32_rdtsc();  // once, so that both ends of a channel are due together
+  for (const auto& [id, session] : sessions_) {
+    session->mailbox().stopped_at.store(now);
+    session->mailbox().seconds_to_leave.store(grace.count());
+  }
+  homes_.remove_all_but_busy();
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+  for (const auto& [id, session] : sessions_) {
+    const auto left = deadline - std::chrono::steady_clock::now();
+    session->site().errands.await_idle(std::chrono::ceil<std::chrono::milliseconds>(left));
+  }
+}
+
+void Local::look_for_socket_maps() {
+  if (sessions_.empty()) return;
+  maps_.look([this](uint64_t mapless_at) {
+    for (const auto& [id, session] : sessions_) session->mailbox().mapless_at.store_release(mapless_at);
+  });
+}
+
+void Local::count() {
+  for (const auto& [id, session] : sessions_) {
+    if (const auto share = count_bytes(session->mailbox(), totals_, session->site().name))
+      homes_.note_ring_share(session->mailbox().home, *share);
+  }
+}
+
+void Local::act(to_local::Examine& message, Site& site) {
+  std::vector<Examiner::Case> cases;
+  cases.reserve(message.items.size());
+  for (to_local::Examine::Item& item : message.items) {
+    const auto found = sessions_.find(item.session);
+    cases.push_back({std::move(item), found == sessions_.end() ? nullptr : found->second->shared_process()});
+  }
+  examiner_.examine(site, std::move(cases));
+}
+
+void Local::act(to_local::Arrival& message) {
+  for (const Session* session : told_of_far_) session->mailbox().mark_arrival(message.address_hash);
+}
+
+void Local::act(to_local::Tell& message, Session& session) {
+  if (std::holds_alternative<wire::Far>(message.message)) told_of_far_.insert(&session);
+  std::visit([&](const auto& letter) { session.send(letter, message.enclosures); }, message.message);
+}
+
+void Local::act(to_local::Notify& message, Session& session) {
+  message.wakes ? session.pager()->page(message.notices) : session.pager()->post(message.notices);
+}
+
+void Local::act(to_local::ResetOnClose& message, Session& session) {
+  session.site().errands.add(job_for(message, session));
+}
+
+void Local::act(to_local::Probe& message, Session& session) {
+  session.site().errands.add_by_way_of(probing_,
+                                       [message = std::move(message), process = session.shared_process()] {
+                                         send_probes(*process, message.senders);
+                                       });
+}
+
+void Local::act(to_local::Widen& message, Session& session) {
+  session.site().errands.add([message = std::move(message), process = session.shared_process()] {
+    widen_buffer(*process, message.end, message.request);
+  });
+}
+
+// If the session is gone, the broker's time limit ends the seal.
+void Local::act(to_local::BeginSeal& message) {
+  const auto found = sessions_.find(message.unread.session);
+  if (found == sessions_.end()) return;
+  Session& session = *found->second;
+  // The news of its death may still be waiting for its turn.
+  if (session.has_ended())
+    message.unread.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
+  sealing_.emplace(message.channel, session.pager());
+  if (message.unread.readers.empty()) return;
+  session.site().errands.add(job_for(message.unread, session),
+                             [this, answer = to_broker::ReadersSet{message.channel, message.side}](
+                                 const auto&) { broker_(answer); });
+}
+
+void Local::act(to_local::EndSeal& message) {
+  while (const auto side = sealing_.extract(message.channel)) side.mapped()->page(wire::Mailbox::kSeals);
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,261 @@
+// All that passes between a host's broker and the local part in a kernel.
+//
+// The broker decides: which VMs are here, which offers pair, who gets memory, and when rings end. The local
+// part does what needs the VMs' kernel: doors, sessions, mailboxes, lookups, loans and hand-backs. No message
+// returns anything. Each direction keeps its order, and a message about something that is gone is dropped.
+//
+// Messages hold values, descriptors, and handles of memory or of a quota that both parts have.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <variant>
+
+#include "agent/channels/slot_end.hpp"
+#include "agent/common/memory_group.hpp"
+#include "agent/common/netns.hpp"
+#include "protocol/wire/messages.hpp"
+#include "sockets/conntrack.hpp"
+#include "sockets/sequences.hpp"
+
+namespace nearwire::agent {
+
+// None is ever used again. The local part numbers sessions and takings, and the broker the rest.
+enum class VmId : uint64_t {};
+enum class SessionId : uint64_t {};
+using Ticket = uint64_t;  // joins a request and its answer
+
+// Kept open until the messages that carry them have left.
+using Enclosures = std::vector<std::shared_ptr<const base::Descriptor>>;
+
+namespace to_local {
+
+// About a VM.
+struct AddVm {
+  VmId vm;
+  std::string name;
+  std::shared_ptr<const Netns> netns;
+  std::shared_ptr<Share> descriptors;
+  std::shared_ptr<Share> offers;
+};
+struct DropVm {
+  VmId vm;
+};
+// Callers queue up until OpenDoor.
+struct TakeDoor {
+  VmId vm;
+  base::Descriptor listener;
+};
+struct OpenDoor {
+  VmId vm;
+};
+// For hand-backs and takers alone. It can be repeated.
+struct OpenPartingDoor {
+  VmId vm;
+  bool has_departed;
+};
+struct ShutDoors {
+  VmId vm;
+  bool is_departing;
+  bool keeps_parting_door = false;
+};
+// Hangs up all its sessions. The broker has sealed their channels.
+struct Dismiss {
+  VmId vm;
+};
+// Seals whatever its processes have mapped. The VM has no sessions. Answered by OrphansSealed.
+struct SealOrphans {
+  VmId vm;
+  Ticket ticket;
+};
+// The same for the VMs that an earlier agent had, but channels that both of their processes have are Found.
+// It comes once, and also has that agent's hand-backs finished.
+struct Recover {
+  std::map<VmId, Ticket> vms;
+};
+// Watches the processes of a removed VM that may need its parting door: these, and those that were dismissed.
+// Answered by Stragglers, and again when none is left.
+struct AwaitStragglers {
+  VmId vm;
+  std::vector<pid_t> pids;
+};
+// Answered by Firewalls.
+struct AskFirewalls {
+  std::set<VmId> vms;
+};
+// A VM with that address is here now. See protocol/wire/far_addresses.hpp.
+struct Arrival {
+  uint32_t address_hash;
+};
+
+// About offers. Answered by Examined.
+struct Examine {
+  struct Item {
+    Ticket ticket;
+    SessionId session;
+    wire::Offer offer;
+    std::vector<sockets::Endpoint> guesses;  // at its true peer, if the kernel lacks it under its own name
+    bool wants_translations;
+  };
+  VmId vm;
+  std::vector<Item> items;
+};
+
+// About a session.
+struct Tell {
+  SessionId session;
+  std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far> message;
+  Enclosures enclosures{};
+};
+struct Notify {
+  SessionId session;
+  uint32_t notices;  // of wire::Mailbox
+  bool wakes;
+};
+struct HangUp {
+  SessionId session;
+};
+// The answer to Taking.
+struct AnswerTaker {
+  Ticket ticket;
+};
+
+// About the sockets of a session's slots. See local/loans.hpp.
+struct ResetOnClose {
+  SessionId session;
+  KeptSlots slots;
+  std::vector<SlotEnd> readers;
+};
+struct Probe {
+  SessionId session;
+  KeptSlots slots;
+  std::vector<SlotEnd> senders;
+};
+struct Widen {
+  SessionId session;
+  KeptSlots slots;
+  SlotEnd end;
+  wire::Widen request;
+};
+// One side's part in broker/sealing.hpp. Answered by ReadersSet, if there are readers.
+struct BeginSeal {
+  uint64_t channel;
+  int side;
+  ResetOnClose unread;
+};
+// Pages both processes, even if their sessions have ended since BeginSeal.
+struct EndSeal {
+  uint64_t channel;
+};
+
+using Message = std::variant<AddVm, DropVm, TakeDoor, OpenDoor, OpenPartingDoor, ShutDoors, Dismiss,
+                             SealOrphans, Recover, AwaitStragglers, AskFirewalls, Arrival, Examine, Tell,
+                             Notify, HangUp, AnswerTaker, ResetOnClose, Probe, Widen, BeginSeal, EndSeal>;
+using Line = std::function<void(Message)>;
+
+}  // namespace to_local
+
+namespace to_broker {
+
+// About a VM.
+struct OrphansSealed {
+  enum class Outcome {
+    kAll,
+    kNotAll,
+    kGivenUp,  // only after Recover: it took too long, and may be under way
+  };
+  VmId vm;
+  Ticket ticket;
+  Outcome outcome;
+};
+// The namespaces that had processes at Recover, and are no VM's.
+struct OlderNamespaces {
+  std::set<ino_t> inodes;
+};
+struct Stragglers {
+  VmId vm;
+  std::vector<pid_t> pids;
+};
+// How soon the host's firewall or the VM's own forgets a silent connection, for each VM where one does.
+struct Firewalls {
+  std::map<VmId, std::chrono::seconds> timeouts;
+};
+// They may have lost their tables. The host's has no VM.
+struct FirewallsFlushed {
+  std::set<std::optional<VmId>> owners;
+};
+
+// What the kernel says of one offer.
+struct Finding {
+  using Translation = std::optional<sockets::Conntrack::Entry>;
+
+  Ticket ticket;
+  wire::Offer offer;            // with a guess for its peer, if that was right
+  bool is_examined = false;     // otherwise nothing below is known, or can be
+  bool is_named_right = false;  // the VM has a socket with its addresses and cookie
+  bool is_true = false;         // which is established, and the process holds it
+  bool is_shared = false;       // the kernel does not confirm the references that the offer states
+  std::optional<sockets::Sequences> sequences{};
+  Translation in_vm{};
+  Translation in_host{};  // of the flow beyond the VM's firewall
+};
+struct Examined {
+  VmId vm;
+  std::vector<Finding> findings;
+};
+
+// About a session.
+struct Began {
+  VmId vm;
+  SessionId session;
+  pid_t pid;
+};
+// It comes before the session's first offer or channel.
+struct InGroup {
+  SessionId session;
+  std::shared_ptr<MemoryGroup> group;
+};
+// A channel of an earlier agent, with its sessions by side.
+struct Found {
+  ChannelName name;
+  std::shared_ptr<ChannelFile> file;
+  std::array<SessionId, 2> sessions;
+};
+// The session's process has called, and still has the channels that were Found.
+struct Resumed {
+  SessionId session;
+};
+struct Said {
+  SessionId session;
+  std::variant<wire::Offer, wire::Mapped, wire::Grow, wire::Widen, wire::Probe> message;
+};
+// It may come from a forked child, which has no session.
+struct Unread {
+  VmId vm;
+  wire::Unread message;
+};
+// A process has taken the socket that these sessions have at that descriptor.
+struct Taking {
+  Ticket ticket;
+  std::vector<SessionId> holders;
+  int descriptor;
+};
+// Nothing more comes from the session, which lasts until HangUp or Dismiss.
+struct Ended {
+  SessionId session;
+  bool has_died;
+};
+struct ReadersSet {
+  uint64_t channel;
+  int side;
+};
+
+using Message =
+    std::variant<OrphansSealed, OlderNamespaces, Stragglers, Firewalls, FirewallsFlushed, Examined, Began,
+                 InGroup, Found, Resumed, Said, Unread, Taking, Ended, ReadersSet>;
+using Line = std::function<void(Message)>;
+
+}  // namespace to_broker
+
+}  // namespace nearwire::agent

@@ -1,0 +1,215 @@
+#include "agent/processes/process.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <sstream>
+
+#include "base/files.hpp"
+#include "protocol/wire/backstop.h"
+
+namespace nearwire::agent {
+namespace {
+
+std::atomic<uint64_t> failures = 0;
+
+base::Descriptor open_at(int folder, const std::string& name, int flags = O_RDONLY) {
+  base::Descriptor file(openat(folder, name.c_str(), flags | O_CLOEXEC));
+  if (!file && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) ++failures;
+  return file;
+}
+
+std::vector<Numbered> numbers_in(const base::Descriptor& folder, size_t most = SIZE_MAX) {
+  std::vector<Numbered> numbers;
+  alignas(dirent64) std::array<char, 16384> buffer;
+  for (ssize_t size = 0;
+       numbers.size() < most && (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      const std::string_view name = entry->d_name;
+      if (int number = 0; std::from_chars(name.begin(), name.end(), number).ec == std::errc{}) {
+        numbers.push_back({number, entry->d_ino});
+      }
+      offset += entry->d_reclen;
+    }
+  }
+  return numbers;
+}
+
+std::optional<Located> locate_task(pid_t task) {
+  // Reading the link is several times cheaper than following it, which makes an inode.
+  constexpr std::string_view kPrefix = "net:[";
+  std::array<char, 32> link{};
+  if (readlink(fmt::format("/proc/{}/ns/net", task).c_str(), link.data(), link.size() - 1) < 0) return {};
+  return Located{task, std::strtoull(link.data() + kPrefix.size(), nullptr, 10)};
+}
+
+}  // namespace
+
+uint64_t failed_looks() {
+  return failures;
+}
+
+std::vector<Numbered> all_processes() {
+  return numbers_in(open_at(AT_FDCWD, "/proc"));
+}
+
+pid_t newest_task() {
+  const std::string load = base::read_file("/proc/loadavg");
+  return std::stoi(load.substr(load.rfind(' ')));
+}
+
+std::optional<Located> locate(pid_t pid) {
+  if (const auto located = locate_task(pid)) return located;
+  for (const auto& [task, inode] : numbers_in(open_at(AT_FDCWD, fmt::format("/proc/{}/task", pid)))) {
+    if (const auto located = locate_task(task)) return located;
+  }
+  return std::nullopt;
+}
+
+std::vector<Located> live_processes() {
+  std::vector<Located> all;
+  for (const auto& [pid, inode] : all_processes()) {
+    if (const auto located = locate(pid)) all.push_back(*located);
+  }
+  return all;
+}
+
+Process::Process(pid_t pid) : pid_(pid), folder_(open_at(AT_FDCWD, fmt::format("/proc/{}", pid))) {}
+
+std::string Process::read(const std::string& file) const {
+  const base::Descriptor source = open_at(folder_.get(), file);
+  std::string text;
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = ::read(source.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), size);
+  }
+  return text;
+}
+
+std::optional<Process::Socket> Process::socket_at(int descriptor) const {
+  // Without AT_STATX_DONT_SYNC, a file on FUSE or NFS could make this wait.
+  struct statx file {};
+  if (statx(folder_.get(), fmt::format("fd/{}", descriptor).c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_INO | STATX_UID, &file) != 0) {
+    return std::nullopt;
+  }
+  // A socket's name in a file system has the same type, and an inode number that its maker could choose.
+  static const dev_t socket_system = [] {
+    struct stat own {};
+    fstat(base::Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)).get(), &own);
+    return own.st_dev;
+  }();
+  if (makedev(file.stx_dev_major, file.stx_dev_minor) != socket_system) return std::nullopt;
+  return Socket{file.stx_ino, file.stx_uid};
+}
+
+void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit, size_t most) const {
+  const base::Descriptor table = open_at(folder_.get(), "fd");
+  std::array<char, 64> link;
+  for (const auto& [descriptor, inode] : numbers_in(table, most)) {
+    const ssize_t size =
+        readlinkat(table.get(), std::to_string(descriptor).c_str(), link.data(), link.size());
+    if (size > 0) visit(descriptor, {link.data(), static_cast<size_t>(size)});
+  }
+}
+
+pid_t Process::status_field(const char* name) const {
+  const std::string status = read("status");
+  const std::string label = fmt::format("\n{}:", name);
+  const size_t field = status.find(label);
+  return field == std::string::npos ? 0 : std::stoi(status.substr(field + label.size()));
+}
+
+std::vector<pid_t> Process::children() const {
+  std::vector<pid_t> children;
+  for (const auto& [task, inode] : numbers_in(open_at(folder_.get(), "task"))) {
+    std::istringstream list(read(fmt::format("task/{}/children", task)));
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+std::vector<Process::Memfd> Process::memfds() const {
+  constexpr std::string_view kPrefix = "/memfd:";
+  std::vector<Memfd> memfds;
+  std::istringstream maps(read("maps"));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("/memfd:nearwire-") == std::string::npos) continue;
+    std::istringstream fields(line);
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t offset = 0;
+    ino_t inode = 0;
+    char dash = 0;
+    std::string access;
+    std::string ignored;
+    std::string path;
+    fields >> std::hex >> start >> dash >> end >> access >> offset >> ignored >> std::dec >> inode >> path;
+    if (access.ends_with('s') && offset == 0 && path.starts_with(kPrefix)) {
+      memfds.push_back({path.substr(kPrefix.size()), fmt::format("{:x}-{:x}", start, end), inode});
+    }
+  }
+  return memfds;
+}
+
+base::Descriptor Process::open(const Memfd& memfd) const {
+  // A mapping is opened by its range, which changes when it grows. An honest one grows only a few times.
+  constexpr int kTries = 8;
+  std::string range = memfd.range;
+  for (int tries = 0; tries < kTries; ++tries) {
+    base::Descriptor file = open_at(folder_.get(), "map_files/" + range, O_RDWR | O_NONBLOCK);
+    struct statx opened {};
+    if (file && statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &opened) == 0 &&
+        opened.stx_ino == memfd.inode) {
+      return file;
+    }
+    const std::vector<Memfd> now = memfds();
+    const auto same = std::ranges::find(now, memfd.inode, &Memfd::inode);
+    if (same == now.end() || same->range == range) break;
+    range = same->range;
+  }
+  return {};
+}
+
+base::Descriptor Process::pidfd() const {
+  base::Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  // If the process's folder in /proc has gone, the pidfd may be of another process with the same id.
+  return faccessat(folder_.get(), "stat", F_OK, 0) == 0 ? std::move(pidfd) : base::Descriptor();
+}
+
+base::Descriptor Process::borrow(int descriptor) const {
+  return Lender(*this).borrow(descriptor);
+}
+
+base::Descriptor Lender::borrow(int descriptor) const {
+  return base::Descriptor(
+      static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0, BACKSTOP_AGENTS_TAKE)));
+}
+
+base::Descriptor borrow_from_any_holder(int netns, uint64_t inode, uint64_t cookie) {
+  struct stat wanted {};
+  fstat(netns, &wanted);
+  const std::string name = fmt::format("socket:[{}]", inode);
+  base::Descriptor found;
+  for (const Located& located : live_processes()) {
+    if (found || located.netns != wanted.st_ino) continue;
+    const Process process(located.task);
+    process.each_descriptor([&](int descriptor, std::string_view link) {
+      if (found || link != name) return;
+      base::Descriptor socket = process.borrow(descriptor);
+      if (socket_option<uint64_t>(socket.get(), SO_COOKIE) == cookie) found = std::move(socket);
+    });
+  }
+  return found;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,76 @@
+#include "cli/forked_children.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <sstream>
+
+#include "agent/processes/process.hpp"
+#include "agent/reports/causes.hpp"
+
+namespace nearwire::cli {
+namespace {
+
+using agent::Cause;
+using nlohmann::json;
+
+// Its flags are the seventh field after its name.
+bool has_only_forked(const agent::Process& process) {
+  constexpr uint64_t kForkedWithNoExec = 0x40;
+  const std::string stat = process.read("stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 0; field < 6; ++field) fields >> skipped;
+  uint64_t flags = 0;
+  return fields >> flags && (flags & kForkedWithNoExec) != 0;
+}
+
+bool has_guest_without_mailbox(const agent::Process& process) {
+  const std::string maps = process.read("maps");
+  const auto has = [&](const char* name) { return maps.find(name) != std::string::npos; };
+  return (has("/libnearwire.so") || has("/nearwire-loader")) && !has(wire::kMailboxName);
+}
+
+void set_reason(json& connection, std::string_view prefix) {
+  const agent::CauseText& text = text_of(Cause::kLittleTraffic);
+  connection["reason_code"] = text.code;
+  connection["reason"] =
+      fmt::format("{}{}: a forked child, which has not called the agent", prefix, text.words);
+}
+
+}  // namespace
+
+bool may_be_of_forked_child(const json& connection) {
+  return connection.at("reason_code").get<std::string_view>() == text_of(Cause::kNotUnderNearwire).code;
+}
+
+void explain_forked_children(json& connections) {
+  std::map<std::string, json*, std::less<>> by_file;
+  std::map<json, json*> peers;  // by the host and ends of the connection that each blames
+  for (json& each : connections) {
+    if (!may_be_of_forked_child(each)) continue;
+    if (each.at("reason").get<std::string>().starts_with("peer: ")) {
+      peers[{each.at("host"), each.at("remote"), each.at("local")}] = &each;
+    } else {
+      by_file[fmt::format("socket:[{}]", each.value("inode", 0U))] = &each;
+    }
+  }
+  if (by_file.empty()) return;
+  for (const agent::Numbered& entry : agent::all_processes()) {
+    const agent::Process process(entry.number);
+    if (!has_only_forked(process)) continue;
+    std::vector<json*> held;
+    process.each_descriptor([&](int, std::string_view file) {
+      if (const auto found = by_file.find(file); found != by_file.end()) held.push_back(found->second);
+    });
+    if (held.empty() || !has_guest_without_mailbox(process)) continue;
+    for (json* each : held) {
+      set_reason(*each, "");
+      (*each)["pid"] = entry.number;
+      const auto peer = peers.find({each->at("host"), each->at("local"), each->at("remote")});
+      if (peer != peers.end()) set_reason(*peer->second, "peer: ");
+    }
+  }
+}
+
+}  // namespace nearwire::cli

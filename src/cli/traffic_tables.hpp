@@ -1,0 +1,29 @@
+// The tables and sentences that a terminal and the HTML report both show.
+#pragma once
+
+#include "advice/advice.hpp"
+#include "cli/table.hpp"
+#include "traffic/services.hpp"
+
+namespace nearwire::cli {
+
+struct Table {
+  std::vector<Row> rows;  // with the headings first
+  std::string alignment;
+  size_t left_out = 0;
+
+  // With a line that says how many rows are left out.
+  [[nodiscard]] std::string text() const;
+};
+
+Table table_of_pairs(const traffic::Summary& summary, size_t most);
+Table table_of_services(const traffic::Summary& summary, size_t most);
+Table table_of_moves(const advice::Advice& advice, size_t most);
+// Of `assess` and `status`, whose list has a name, messages a second and cores saved in each entry.
+Table table_of_savings(const nlohmann::json& services);
+
+std::string sentence_on(const traffic::View& view, const traffic::Summary& summary);
+std::string sentence_on(const advice::Advice& advice);
+std::string sentence_on(const advice::Setting& setting);
+
+}  // namespace nearwire::cli

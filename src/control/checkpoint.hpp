@@ -1,0 +1,67 @@
+// What Nearwire keeps beside CRIU's images, so that a restored VM is the same VM to the fleet, and its
+// connections can take rings again. Only root can write the images, so no program has a hand in any of it.
+//
+// A pair is proved by the numbers at which its two streams began (sockets/sequences.hpp). A restore restarts
+// the kernel's counters, so those numbers are read before the dump, and travel with the images.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+
+#include "control/client.hpp"
+
+namespace nearwire::control {
+
+// For how long the partners of a checkpointed VM keep their connections, unless it is given another time.
+// TCP's own retransmissions give up after about as long.
+inline constexpr std::chrono::seconds kUsualMove{900};
+inline constexpr std::chrono::seconds kLongestMove = std::chrono::days(365);
+
+// A sequence number for each direction of a socket.
+struct Starts {
+  uint32_t sent = 0;
+  uint32_t received = 0;
+
+  bool operator==(const Starts&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Starts, sent, received)
+
+struct SavedConnection {
+  std::string local;
+  std::string remote;
+  uint32_t inode = 0;  // by which CRIU names the socket's image
+  Starts first_bytes;
+  Starts counters{};  // where the restored socket's begin. CRIU's image says
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedConnection, local, remote, inode, first_bytes, counters)
+
+// The answer to the command `checkpoint`.
+struct Checkpoint {
+  uint64_t incarnation = 0;
+  std::vector<std::string> addresses;
+  std::vector<SavedConnection> connections;
+  bool has_own_locks = false;   // its programs hold file locks, besides Nearwire's on their sockets
+  std::vector<int> still_tied;  // processes that could not be made to let go of their channels
+
+  // Nothing if the images were made without Nearwire. Throws if the file is damaged.
+  static std::optional<Checkpoint> read(const std::filesystem::path& images);
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, incarnation, addresses, connections,
+                                                has_own_locks, still_tied)
+
+// Throws unless the list is empty.
+void expect_detached(const std::vector<int>& still_tied);
+
+// Departs the VM that the request `vm` names, before CRIU dumps it into `images`.
+Checkpoint prepare_checkpoint(const Client& agent, const nlohmann::json& vm,
+                              const std::filesystem::path& images, std::chrono::seconds limit);
+
+// After CRIU has restored the images in `netns`. It needs no running agent.
+void note_restore(const Checkpoint& checkpoint, const std::filesystem::path& images,
+                  const std::filesystem::path& netns);
+
+// Where `note_restore` leaves the agent a list of SavedConnections.
+std::filesystem::path restored_file(uint64_t netns_cookie);
+
+}  // namespace nearwire::control

@@ -1,0 +1,55 @@
+#include "guest/process/detaching.hpp"
+
+#include "guest/link/session.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// A taker asks the agent for the unread bytes of any socket that has the held options (taking.cpp).
+bool does_without_mark(const Socket& socket) {
+  if (!has_unread_in_ring(socket)) return true;
+  HeldOptions now{};
+  now.load(socket.descriptor);
+  return now.are_held();
+}
+
+// Such a thread stands to the handler as any other thread of the process would.
+bool is_at_rest(const Thread& thread) {
+  const int32_t noted = thread.note.descriptor;
+  return thread.is_taken && !thread.in_vfork && !thread.signals.is_sorting && thread.held == 0 &&
+         (noted == Note::kNone || thread.is_asleep || (noted >= 0 && thread.note.is_in_entry != 0));
+}
+
+}  // namespace
+
+void call_on_new_stack(void (*function)(void*)) {
+  void* stack = map_private(kSpareStack);
+  if (stack == nullptr) return;
+  nearwire_call_on_stack(nullptr, function, static_cast<uint8_t*>(stack) + kSpareStack);
+  sys(SYS_munmap, stack, kSpareStack);
+}
+
+void detach_if_alone() {
+  if (mailbox->is_tied.load() == 0 || has_agent() || !live_mappings.empty()) return;
+  for (Socket& socket : sockets) {
+    if (socket.kind != File::Kind::kSocket || socket.descriptor < 0 || socket.saved.load() != nullptr)
+      continue;
+    if (socket.slot.load() != nullptr ? socket.mapping->sealed() && does_without_mark(socket)
+                                      : socket.holders.has_relatives())
+      socket.holders.unmark(socket.descriptor);
+  }
+  may_have_been_dumped.store(true);
+  mailbox->is_tied.store(0);
+}
+
+void be_roused(Thread& thread) {
+  const BlockingSignals all(~uint64_t{0});
+  if (!is_at_rest(thread) || !process_lock.try_lock()) return;  // the thread itself may have it
+  process_lock.unlock();
+  call_on_new_stack([](void*) { act_on_notices(); });
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,42 @@
+#include "guest/process/unseen.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/socket/idle_child.hpp"
+#include "guest/socket/offers.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+std::array<int, 2> descriptors_of(const Call& call) {
+  if (call.number == SYS_execve || call.number == SYS_execveat) return {-1, -1};
+  const int second = call.number == SYS_sendfile ? 1 : call.number == SYS_splice ? 2 : 0;
+  return {static_cast<int>(call.arg[0]), static_cast<int>(call.arg[second])};
+}
+
+}  // namespace
+
+void before_unseen_call(const Call& call) {
+  if (in_vfork_child(front::this_thread())) return;
+  end_idleness();
+  for (const int descriptor : descriptors_of(call)) {
+    // The descriptor may have been made unseen too.
+    if (file_at(descriptor) == nullptr && cookie_of(descriptor) != 0) adopt_duplicate(descriptor);
+    const Locked locked(process_lock);
+    if (Socket* socket = socket_at(descriptor); socket != nullptr && socket->is(State::kRing))
+      bar_from_rings(*socket, wire::Reason::kUnseenCall);
+  }
+}
+
+bool would_skip_bytes(const Call& call) {
+  return std::ranges::any_of(descriptors_of(call), [](int descriptor) {
+    const Socket* socket = socket_at(descriptor);
+    return socket != nullptr && (!is_kernels_alone(*socket) || is_idle_child.load());
+  });
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,14 @@
+// Calls that came round the guest, and that the kernel's hook has turned back (socket/guard.hpp).
+#pragma once
+
+#include "guest/sys/call.hpp"
+
+namespace nearwire::guest {
+
+// Before such a call is dispatched. Each one costs several of TCP's, so its socket's rings end.
+void before_unseen_call(const Call& call);
+
+// Whether the kernel would give it a wrong result. It takes no lock.
+bool would_skip_bytes(const Call& call);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,26 @@
+// The kernel sends no keepalive while it has bytes in flight, but it knows nothing of those in a ring. So it
+// would end a connection whose request waits for a paused VM. The agent tells a process when its reader
+// stands still, and the process then puts a byte in flight. See
+// journal/bugs/keepalive_ends_request_to_paused_peer.md.
+#pragma once
+
+#include "guest/link/mailbox.hpp"
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// For a socket that may have keepalive, with a slot and a turn.
+inline void ask_to_hear_of_stalls(const Socket& socket) {
+  Atomic<uint32_t>& wish = socket.mapping->shared->has_keepalive[socket.side];
+  if (wish.load() == 0) wish.store(1);
+}
+
+// It ends a sleep on a ring. The child of a vfork leaves notices to its parent.
+inline bool is_told_of_stall() {
+  return (mailbox->notices.load() & wire::Mailbox::kStalls) != 0 && !front::this_thread().in_vfork;
+}
+
+// For Mailbox::kStalls, with process_lock.
+void resend_to_silent_peers();
+
+}  // namespace nearwire::guest

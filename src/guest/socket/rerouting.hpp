@@ -1,0 +1,33 @@
+// Other parties that add, drop or reroute a socket's bytes: a BPF socket map, or a packet rewriter.
+//
+// A ring opens when the two ends' counts of TCP bytes are equal, which proves nothing beside such a party.
+// And a map can come at any moment. So once a count has moved, its end confirms it with the kernel before
+// the ring opens on it again. tests/model/rerouting.pml checks that. A socket that is found to be rerouted
+// has its rings sealed, and is barred where it would next be offered.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// Whether it must stay on TCP for that reason. One system call.
+bool is_rerouted(const Socket& socket);
+
+// FIONREAD, or the largest count if bytes wait in a map's own queue, which most kernels leave out of that.
+uint32_t waiting_in_kernel(int descriptor);
+
+// With the turn of that direction, a slot, a known count and no call in the kernel. Each makes system calls
+// only if the count has moved since it last said yes.
+bool confirm_taken(Socket& socket);  // the program has read all that has arrived, and no more
+bool confirm_sent(Socket& socket);   // the kernel has sent what the program gave it, and no more
+
+// After a write to the kernel, with the sending turn and a slot. A reader that has had as many bytes as were
+// written sleeps on its ring, and would not hear of more that a map has added.
+void look_for_map(Socket& socket);
+
+// A part of the upkeep, with both turns. Rings that never close would go round a new map for ever.
+// A quiet socket looks at its first call in each second, unless the agent has seen no map in the kernel as
+// lately.
+void look_for_map_now_and_then(Socket& socket, int64_t now);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,39 @@
+// How an agent makes a sleeping process act on its notices, so that it lets go of its session and channels.
+//
+// While Mailbox::is_tied is set, the guest handles the signal below, and the program never sees it. The agent
+// first stops the thread and winds its system call back, so that the call does not fail with EINTR.
+#pragma once
+
+#include <csignal>
+#include <cstdint>
+
+namespace nearwire::wire {
+
+// The C libraries keep this one for themselves, and let no program block it or wait for it.
+inline constexpr int kRousingSignal = 33;
+// As si_int, with the si_code SI_QUEUE.
+inline constexpr int kRousingValue = 0x4e57'5201;
+
+// What the kernel had made of the interrupted call. Programs never see these.
+enum Restart : int {
+  kIfHandlerAsks = 512,    // ERESTARTSYS
+  kAlways = 513,           // ERESTARTNOINTR
+  kByKernelsRecord = 516,  // ERESTART_RESTARTBLOCK. The record has the deadline
+};
+
+// `outcome` is EINTR or a Restart, and `instruction` is the address of the call's `syscall`.
+inline siginfo_t rousing(int call, int outcome, uint64_t instruction) {
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  info.si_int = kRousingValue;
+  info.si_errno = outcome;
+  info.si_pid = call;
+  info.si_uid = static_cast<uint32_t>(instruction);
+  return info;
+}
+
+inline bool rouses(const siginfo_t& info) {
+  return info.si_signo == kRousingSignal && info.si_code == SI_QUEUE && info.si_int == kRousingValue;
+}
+
+}  // namespace nearwire::wire

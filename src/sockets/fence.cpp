@@ -1,0 +1,30 @@
+#include "sockets/fence.hpp"
+
+#include "sockets/nftables.hpp"
+
+namespace nearwire::sockets {
+
+using namespace nftables;
+
+Fence::Fence(std::string table) : netlink_(NETLINK_NETFILTER), table_(std::move(table)) {}
+
+void Fence::raise(std::span<const Address> addresses, std::chrono::system_clock::time_point lapse) {
+  for (const Address& address : addresses) {
+    Transaction transaction(NFPROTO_INET);
+    transaction.select(table_);
+    transaction.table(NFT_MSG_NEWTABLE);
+    transaction.chain(kOutput);
+    transaction.rule(kOutput, Rule().bare_reset_from(address).before(lapse).drop());
+    transaction.commit(netlink_);
+  }
+}
+
+void Fence::lift() {
+  Transaction transaction(NFPROTO_INET);
+  transaction.select(table_);
+  transaction.table(NFT_MSG_NEWTABLE);  // in case there is none
+  transaction.table(NFT_MSG_DELTABLE);
+  transaction.commit(netlink_);
+}
+
+}  // namespace nearwire::sockets

@@ -1,0 +1,122 @@
+#include "traffic/services.hpp"
+
+#include <regex>
+
+namespace nearwire::traffic {
+
+using nlohmann::json;
+
+// Kubernetes draws its suffixes from an alphabet with no vowels, and without 0, 1 and 3.
+Workload workload_of(const std::string& vm) {
+  using enum Workload::Kind;
+  static const std::regex of_deployment("-[bcdfghj-np-tv-xz24-9]{6,10}-[bcdfghj-np-tv-xz24-9]{5}$");
+  static const std::regex generated("(-[0-9]+)?-[bcdfghj-np-tv-xz24-9]{5}$");
+  static const std::regex numbered("[-_][0-9]+$");
+  const bool is_pod = vm.find('/') != std::string::npos;
+  std::smatch suffix;
+  if (is_pod && std::regex_search(vm, suffix, of_deployment)) return {suffix.prefix(), kDeployment};
+  if (is_pod && std::regex_search(vm, suffix, generated)) return {suffix.prefix(), kOtherPod};
+  if (std::regex_search(vm, suffix, numbered)) return {suffix.prefix(), is_pod ? kStatefulSet : kNoPod};
+  return {vm, is_pod ? kOtherPod : kNoPod};
+}
+
+void Shares::add(const View& view, const Flow& flow) {
+  all += flow.per_second.messages;
+  if (view.is_local(flow)) local += flow.per_second.messages;
+  if (view.is_local(flow) && flow.reason.empty()) on_rings += flow.per_second.messages;
+}
+
+void SavingsByService::add(const std::string& vm, double messages_per_second, const Saving& saving) {
+  if (saving.low == 0 && saving.high == 0) return;
+  auto& [messages, sum] = sums_[workload_of(vm).service];
+  messages += messages_per_second;
+  sum += saving;
+}
+
+json SavingsByService::json() const {
+  Saving all;
+  std::multimap<double, nlohmann::json, std::greater<>> ranked;
+  for (const auto& [name, sum] : sums_) {
+    all += sum.second;
+    ranked.insert({std::abs(sum.second.likely),
+                   {{"name", name}, {"messages_per_second", sum.first}, {"cores_saved", sum.second}}});
+  }
+  nlohmann::json document{{"cores_saved", all}, {"services", nlohmann::json::array()}};
+  for (auto& [size, service] : ranked) document["services"].push_back(std::move(service));
+  return document;
+}
+
+std::vector<Forecast> forecasts_for(const View& view) {
+  std::vector<Sent> on_tcp(view.vms.size());
+  for (const Flow& flow : view.flows) {
+    for (const Party* end : {&flow.client, &flow.server}) {
+      if (end->is_vm() && !flow.reason.empty()) on_tcp[end->vm] += flow.per_second;
+    }
+  }
+  std::vector<Forecast> forecasts;
+  for (size_t vm = 0; vm < view.vms.size(); ++vm) forecasts.emplace_back(view.vms[vm].usage, on_tcp[vm]);
+  return forecasts;
+}
+
+Summary summarize(const View& view) {
+  std::map<std::string, Summary::Service> services;
+  std::vector<Summary::Service*> service_of;
+  for (const Vm& vm : view.vms) {
+    Summary::Service& service = *service_of.emplace_back(&services[vm.service]);
+    service.name = vm.service;
+    service.cores += vm.usage.cores;
+    ++service.vms;
+  }
+  const auto name_of = [&](const Party& party) {
+    return party.is_vm() ? view.vms[party.vm].service : party.address.empty() ? kUnknownPeer : party.address;
+  };
+  const std::vector<Forecast> forecasts = forecasts_for(view);
+  Summary summary;
+  std::map<std::tuple<std::string, std::string, uint16_t, std::string>, Flow> pairs;
+  for (const Flow& flow : view.flows) {
+    summary.messages.add(view, flow);
+    const auto [pair, is_new] =
+        pairs.try_emplace({name_of(flow.client), name_of(flow.server), flow.port, flow.reason}, flow);
+    if (!is_new) pair->second.per_second += flow.per_second;
+    if (!is_new) pair->second.connections_per_second += flow.connections_per_second;
+    for (const Party* end : {&flow.client, &flow.server}) {
+      if (!end->is_vm()) continue;
+      const Saving saved = view.is_local(flow) && flow.reason.empty()
+                               ? forecasts[end->vm].on_rings(flow.per_second)
+                               : Forecast::of_short_connections(flow.connections_per_second);
+      service_of[end->vm]->messages.add(view, flow);
+      service_of[end->vm]->saved += saved;
+      summary.saved += saved;
+    }
+  }
+  for (auto& [name, service] : services) summary.services.push_back(std::move(service));
+  for (auto& [key, sum] : pairs)
+    summary.pairs.push_back({std::get<0>(key), std::get<1>(key), std::move(sum)});
+  std::ranges::stable_sort(summary.services, std::greater(),
+                           [](const auto& each) { return each.messages.all; });
+  std::ranges::stable_sort(summary.pairs, std::greater(),
+                           [](const auto& each) { return each.sum.per_second.messages; });
+  return summary;
+}
+
+json json_of(const Summary& summary) {
+  const auto figures = [](const Shares& messages, const Saving& saved) {
+    return json{{"messages_per_second", messages.all},
+                {"local_share", messages.local_share()},
+                {"shm_share", messages.ring_share()},
+                {"cores_saved", saved}};
+  };
+  json document{{"totals", figures(summary.messages, summary.saved)},
+                {"services", json::array()},
+                {"pairs", json::array()}};
+  for (const Summary::Service& service : summary.services) {
+    document["services"]
+        .emplace_back(figures(service.messages, service.saved))
+        .update({{"name", service.name}, {"vms", service.vms}, {"cores", service.cores}});
+  }
+  for (const Summary::Pair& pair : summary.pairs)
+    document["pairs"].push_back(json_of(pair.sum, pair.client, pair.server));
+  return document;
+}
+
+}  // namespace nearwire::traffic

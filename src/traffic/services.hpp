@@ -1,0 +1,72 @@
+// A view summed up by service. A service is the VMs that are replicas of each other.
+#pragma once
+
+#include <map>
+
+#include "traffic/forecast.hpp"
+#include "traffic/view.hpp"
+
+namespace nearwire::traffic {
+
+struct Workload {
+  enum class Kind { kNoPod, kDeployment, kStatefulSet, kOtherPod };
+
+  std::string service;  // NAMESPACE/NAME for a pod
+  Kind kind;
+};
+
+// By the VM's name alone, without what Kubernetes or Compose adds to number a replica.
+Workload workload_of(const std::string& vm);
+
+// Of messages a second.
+struct Shares {
+  double all = 0;
+  double local = 0;
+  double on_rings = 0;
+
+  void add(const View& view, const Flow& flow);
+  [[nodiscard]] double local_share() const { return all > 0 ? local / all : 0; }
+  [[nodiscard]] double ring_share() const { return all > 0 ? on_rings / all : 0; }
+};
+
+struct Summary {
+  struct Service {
+    std::string name;
+    size_t vms = 0;
+    double cores = 0;
+    Shares messages{};  // that it sends or receives
+    Saving saved{};
+  };
+  struct Pair {
+    std::string client;  // a service, an address or kUnknownPeer
+    std::string server;
+    Flow sum;  // its parties mean nothing
+  };
+
+  Shares messages;
+  Saving saved;
+  // The busiest come first.
+  std::vector<Service> services;
+  std::vector<Pair> pairs;
+};
+
+// For `assess` and `status`, which know no flows between hosts.
+class SavingsByService {
+ public:
+  void add(const std::string& vm, double messages_per_second, const Saving& saving);
+  // {"cores_saved", "services": [{"name", "messages_per_second", "cores_saved"}]}, with the largest first.
+  [[nodiscard]] nlohmann::json json() const;
+
+ private:
+  std::map<std::string, std::pair<double, Saving>> sums_;
+};
+
+inline constexpr char kUnknownPeer[] = "(unknown)";
+
+// By VM.
+std::vector<Forecast> forecasts_for(const View& view);
+
+Summary summarize(const View& view);
+nlohmann::json json_of(const Summary& summary);
+
+}  // namespace nearwire::traffic

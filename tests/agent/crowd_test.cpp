@@ -1,0 +1,73 @@
+// The agent's loops on a host with many VMs, sessions and channels.
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "agent/broker/tour.hpp"
+#include "agent/fleet/anchors.hpp"
+#include "agent/local/hearing.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+struct Caller : Hearing::Listener {
+  void hear(uint32_t /*events*/) override { ++heard; }
+
+  base::Descriptor line{eventfd(0, EFD_CLOEXEC)};
+  int heard = 0;
+};
+
+TEST(Crowd, AnUrgentSessionNeverWaitsForARest) {
+  asio::io_context loop;
+  Hearing hearing(loop);
+  std::array<Caller, 40> callers;
+  for (Caller& caller : callers) {
+    ASSERT_TRUE(hearing.add(caller.line.get(), caller));
+    hearing.set_urgent(caller.line.get(), false);
+  }
+  Caller& urgent = callers[0];
+  hearing.set_urgent(urgent.line.get(), true);
+  for (int calls = 1; calls < 1000; ++calls) {
+    eventfd_write(urgent.line.get(), 1);
+    while (loop.poll() > 0) {
+    }
+    ASSERT_EQ(urgent.heard, calls);
+  }
+}
+
+TEST(Crowd, ATourPausesAndVisitsEachRemainingEntryOnce) {
+  asio::io_context loop;
+  std::map<int, int> visits;
+  for (int key = 0; key < 1000; ++key) visits[key] = 0;
+  Tour tour(loop, visits);
+  tour.begin({}, [](int& count) { ++count; });
+  ASSERT_TRUE(tour.is_under_way());
+  visits.erase(std::ranges::find(visits, 0, &std::pair<const int, int>::second));
+  loop.run();
+  EXPECT_FALSE(tour.is_under_way());
+  for (const auto& [key, count] : visits) ASSERT_EQ(count, 1);
+}
+
+// Asio gives a closed descriptor's queued event to the next one that is opened.
+TEST(Crowd, AnotherDescriptorsEventIsNotTakenForAVmsDeath) {
+  asio::io_context loop;
+  int deaths = 0;
+  fleet::Anchors anchors(
+      loop, [&](auto...) { ++deaths; }, [](auto) {});
+  std::vector<asio::posix::stream_descriptor> ready;
+  while (ready.size() < 2) ready.emplace_back(loop, eventfd(1, EFD_CLOEXEC));
+  for (auto& each : ready) {
+    each.async_wait(asio::posix::descriptor_base::wait_read, [&](std::error_code) {
+      ready.clear();
+      anchors.watch({fleet::anchor_of(getpid()), fleet::anchor_of(getppid())});
+    });
+  }
+  loop.poll();
+  EXPECT_TRUE(ready.empty());
+  EXPECT_EQ(deaths, 0);
+}
+
+}  // namespace
+}  // namespace nearwire::agent

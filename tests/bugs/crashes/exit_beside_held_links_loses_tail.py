@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A server exits on 2 MB while its reader is cut off for 3 s, and while somebody holds the kernel's lock on links. The
+reader must get all of it. The real lock is the whole machine's, so a slow `getifaddrs` in the agents stands for it.
+
+`control`: the server's VM has no --pid.
+"""
+
+import os
+import subprocess
+
+from rig.hosts import run
+from scenarios.ports import read_after_cut
+
+SLOW_LINKS = b"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+int getifaddrs(void* list) {
+  if (gettid() != getpid()) sleep(2);
+  return ((int (*)(void*))dlsym(RTLD_NEXT, "getifaddrs"))(list);
+}
+"""
+
+
+def case():
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", "/run/slow.so"], input=SLOW_LINKS, check=True)
+    os.environ["LD_PRELOAD"] = "/run/slow.so"
+    return read_after_cut(3)
+
+
+run(case)

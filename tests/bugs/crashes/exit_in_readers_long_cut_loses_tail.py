@@ -1,0 +1,11 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A server exits on 2 MB just as its reader's VM loses every packet for 3 s, with its carrier up. The stream is cut short.
+
+`control`: the server's VM has no --pid.
+"""
+
+from rig.hosts import run
+from scenarios.ports import read_after_cut
+
+run(lambda: read_after_cut(3))

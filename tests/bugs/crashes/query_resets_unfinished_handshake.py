@@ -1,0 +1,12 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A server has taken a dead VM's address. A client connects, and all that it sends after its SYN is lost for a while.
+Its agent is reloaded and asks the server's, which finds no socket yet. The connection is reset.
+
+`control`: the agent is not reloaded.
+"""
+
+from scenarios.half_open import answer_after_loss
+from rig.hosts import run
+
+run(lambda: answer_after_loss(5, silence=0))

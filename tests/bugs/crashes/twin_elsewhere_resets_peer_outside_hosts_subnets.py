@@ -1,0 +1,12 @@
+#!/usr/bin/python3
+# Status: fixed
+"""As twin_elsewhere_resets_paused_neighbour.py, but the host has no address in the containers' subnet.
+
+`control`: the other container has another address.
+"""
+
+from scenarios.ended_twin import case
+from rig.hosts import run
+
+
+run(lambda: case(in_hosts_subnet=False))

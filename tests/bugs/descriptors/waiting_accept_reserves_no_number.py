@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: A blocked `accept` gives `EMFILE` if another thread takes the last descriptors while it waits.
+# Harm: results
+# Rank: 24
+# Why: Only the kernel's own accept can reserve a number, and a thread asleep in that hears no agent.
+"""A thread is blocked in accept while another takes the last descriptors. A client then calls, and the accept gives EMFILE.
+The kernel's had reserved a number.
+
+Control: descriptors are left.
+"""
+from rig.c_client import run
+
+run(r"""
+static int l;
+static void* serve(void* unused) { puts(accept(l, 0, 0) >= 0 ? "accepted" : strerror(errno)); return 0; }
+static int test(void) {
+  struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}; socklen_t n = sizeof at; pthread_t thread;
+  setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64});
+  int s = socket(AF_INET, SOCK_STREAM, 0);
+  l = socket(AF_INET, SOCK_STREAM, 0), bind(l, (void*)&at, n), listen(l, 1), getsockname(l, (void*)&at, &n);
+  pthread_create(&thread, 0, serve, 0), sleep(2);
+  while (trigger && dup(1) >= 0) continue;
+  return connect(s, (void*)&at, n), pthread_join(thread, 0);
+}
+""", lambda said: said == "accepted")

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: In a VM whose links are all down, a process that enters a sandbox with unread ring bytes gets `ECONNRESET`.
+# Harm: reset
+# Rank: 63
+"""A hand-back in a VM whose links are all down resets the connection, and loses bytes that had arrived.
+
+A server with 1,000 unread ring bytes sets its links down, and installs a seccomp filter. The control leaves
+the links up.
+"""
+
+import socket
+import subprocess
+
+from rig.roles import run
+from scenarios.sandbox import case, serve_in_sandbox
+
+
+def restrict():
+    return all(
+        subprocess.run(["ip", "link", "set", name, "down"]).returncode == 0
+        for _, name in socket.if_nameindex()
+    )
+
+
+def server(control):
+    serve_in_sandbox(control, restrict)
+
+
+run(lambda: case(server))

@@ -1,0 +1,15 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: On a host with no fleet, a reload makes the agent forget a departed VM whose process has ended, so a later report of its crash resets nothing.
+# Harm: delay
+# Rank: 57
+"""A host has no fleet. A departed VM's process ends, and it goes on answering. The agent is reloaded, and then the VM dies and
+is reported as crashed. Its partner gets no error.
+
+`control`: there is no reload.
+"""
+
+from rig.hosts import CONTROL, run
+from scenarios.owners import report_after_answers
+
+run(lambda: report_after_answers(3, reloads=not CONTROL))

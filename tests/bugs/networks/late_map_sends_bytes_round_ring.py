@@ -1,0 +1,52 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: A BPF socket map that takes a socket which is already on rings is noticed only at that socket's next calls. Until then its ring bytes overtake those that the map sends by it, and a map that forwards what arrives gets nothing.
+# Harm: bytes
+# Rank: 78
+# Tries: 30
+# Why: The kernel tells nobody that a socket has entered a map, so only a system call before each write would show it.
+"""Another process puts the sockets in the map. In the control it does so before their first byte."""
+
+import sys
+from pathlib import Path
+
+import harness
+from rig.pair import CONTROL, End, connect, run
+
+sys.path.append(str(Path(harness.__file__).parents[1] / "rerouting"))
+from foreign_map import ForeignMap  # noqa: E402
+
+OUTLET = bytes(8)
+
+
+def connection(on_rings):
+    ends = End("vm0"), End("vm1")
+    for end in ends:
+        end.pid = end.p.pid
+    connect(*ends, rounds=None if on_rings and not CONTROL else 0)
+    return ends
+
+
+def heard_by(end):
+    return end("time.sleep(.5)\nc.recv(9).decode() if select.select([c], [], [], 2)[0] else ''")
+
+
+def is_overtaken():
+    """The writer may happen to look for a map at this very write."""
+    (inlet, _), (outlet, reader), foreign = connection(False), connection(True), ForeignMap("forward")
+    foreign.add(inlet), foreign.add(outlet, OUTLET)
+    inlet("c.send(b'a')"), outlet("c.send(b'b')")
+    print("sent 'a' by the map and then 'b', and there came", repr(heard := heard_by(reader)))
+    return heard != "ab"
+
+
+def is_never_forwarded():
+    (outlet, reader), (writer, inlet) = connection(False), connection(True)
+    foreign = ForeignMap("forward_on_arrival")
+    foreign.add(outlet, OUTLET), foreign.add(inlet)
+    writer("c.send(b'a')")
+    print("sent 'a' to the proxy, and there came", repr(heard := heard_by(reader)))
+    return heard != "a"
+
+
+run(lambda: is_overtaken() | is_never_forwarded())

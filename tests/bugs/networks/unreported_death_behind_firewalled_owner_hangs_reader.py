@@ -1,0 +1,13 @@
+#!/usr/bin/python3
+# Status: fixed
+# Needs: quiet
+"""A VM dies, and its host never says so. A VM whose firewall drops stray packets takes the address on another host.
+The old VM's partner gets no error.
+
+`control`: the new VM has no firewall.
+"""
+
+from rig.hosts import CONTROL, run
+from scenarios.owners import STRAYS, replace_unreported
+
+run(lambda: replace_unreported("" if CONTROL else STRAYS))

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A process takes a socket with pidfd_getfd just as its holder closes it, and wipes its saved bytes. The taker must get
+those bytes or be refused, and never zeros or a gap. `control` leaves the socket open.
+"""
+
+import tracing
+from rig.pair import CONTROL, End, connect, need_ring_bytes, run
+from scenarios.taking import CLOSE, take_and_read  # noqa: F401 (for the lines that are run)
+
+READ_PROCESS = 310
+
+
+def main():
+    came = []
+    for stops_left in (0, 2):  # before its first read of the holder's memory, and before its second
+        holder, taker, peer = End("vm0"), End("vm0"), End("vm1")
+        for name in ("neighbour", "taken"):
+            connect(holder, peer)
+            peer(f"{name} = c\nc.send(b'unread')"), need_ring_bytes(holder), holder(f"{name} = c\n0")
+        number = holder("os.waitpid(os.fork() or os._exit(0), 0)\nc.fileno()")
+        peer("c.send(b'later!')"), taker("0")
+
+        def is_wanted(call, *arguments):
+            nonlocal stops_left
+            stops_left -= call == READ_PROCESS
+            return stops_left < 0
+
+        tracing.seize(taker.p.pid), tracing.seize(holder.p.pid)
+        taker.tell(f"take_and_read({holder.p.pid}, {number})")
+        tracing.run_to_call(taker.p.pid, is_wanted)
+        if not CONTROL:
+            holder.tell("c.close()")
+            tracing.run_to_call(holder.p.pid, lambda call, first, *rest: (call, first) == (CLOSE, number))
+        tracing.let_go(taker.p.pid)
+        came.append(taker.hear())
+        tracing.let_go(holder.p.pid)
+    print("the taker got", came)
+    return not set(came) <= {"unread", "refused"}
+
+
+run(main)

@@ -1,9 +1,0 @@
-#!/usr/bin/python3
-"""A blocking accept is stopped just after it wakes, in a process whose limit leaves Nearwire no descriptor. Another
-thread closes the listener, and the accept takes a connection of the next one with that number.
-
-Control: the listener stays open.
-"""
-from listeners import close_under_stopped_accept
-
-close_under_stopped_accept("setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64})", close_may_wait=True)

@@ -1,9 +1,0 @@
-#!/usr/bin/python3
-"""A thread's blocking accept has been woken by a connection, and a tracer stops it just then. Another thread closes
-the listener, and the next listener gets its number. The accept then takes that one's connection.
-
-Control: the listener stays open.
-"""
-from listeners import close_under_stopped_accept
-
-close_under_stopped_accept()

@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+# Status: fixed
+"""Nearwire is installed anew under a running container, which is then checkpointed. CRIU ends the container, and cannot
+restore the image, which names a deleted file. Here a stand-in for runc only notes that it was asked.
+
+`control` installs nothing, and the checkpoint must go ahead.
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+from rig import box
+from rig.box import CONTROL, NEARWIRE, main, run
+
+RUNC = '#!/bin/sh\n[ "$1" = checkpoint ] && exec touch /run/asked\nexec {} "$@"\n'
+
+
+def case(host):
+    prefix = host.folder / "usr"
+    for part in "bin", "lib/nearwire":
+        (prefix / part).mkdir(parents=True)
+    for part in "bin/nearwire", "bin/nearwire-runc", "lib/nearwire/libnearwire.so", "lib/nearwire/nearwire-loader":
+        shutil.copy2(Path(NEARWIRE).parents[1] / part, prefix / part)
+    box.WRAPPER = prefix / "bin/nearwire-runc"
+    host.use_podman()
+    host.start_agent()
+    container = host.podman_run("-d", "--name=db", command=["sleep", "100"]).stdout.strip()
+    if not CONTROL:
+        os.rename(shutil.copy2(NEARWIRE, prefix / "new"), prefix / "bin/nearwire")
+    (prefix / "runc").write_text(RUNC.format(shutil.which("runc")))
+    (prefix / "runc").chmod(0o755)
+    done = run(box.WRAPPER, "checkpoint", container, env={"PATH": f"{prefix}:/usr/bin"}, check=False)
+    came = {"status": done.returncode, "asked": Path("/run/asked").exists(), "registered": "db" in host.vms()}
+    expected = {"status": int(not CONTROL), "asked": CONTROL, "registered": not CONTROL}
+    print(f"{done.stderr}expected: {expected}\ncame:     {came}")
+    return came == expected
+
+
+main(case)

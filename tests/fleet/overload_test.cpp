@@ -1,0 +1,102 @@
+// Racks whose links carry little more than an idle fleet's traffic. That may cost time, and no connection.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulation.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr size_t kRack = 20;
+constexpr size_t kHosts = 4 * kRack;
+constexpr int64_t kPacketsForEachHost = 150;  // a second. An idle host offers 71
+
+class Overloads : public testing::Test {
+ protected:
+  Overloads() {
+    for (size_t vm = 0; vm < 2 * kHosts; ++vm) {
+      for (const size_t ahead : {kRack + 1, 2 * kRack + 3}) fleet.connect(vm, (vm + ahead) % (2 * kHosts));
+    }
+    fleet.run(kErrorDue);
+    fleet.racks = {kRack, kRack * kPacketsForEachHost, 300ms};
+  }
+
+  void cut_a_rack_briefly() {
+    for (const int side : {1, 0}) {
+      for (size_t host = 0; host < kRack; ++host) fleet.machines[host].side = side;
+      fleet.run(600ms);
+    }
+  }
+  size_t count_agents(const std::function<bool(const Node&)>& test) {
+    return std::ranges::count_if(fleet.machines,
+                                 [&](const auto& each) { return each.working() && test(*each.agent); });
+  }
+  // Those that are closed though their peers live, or open though their peers are dead.
+  size_t wrong_sockets() {
+    size_t wrong = 0;
+    for (size_t socket = 0; socket < fleet.sockets.size(); ++socket) {
+      const auto is_alive = [&](size_t end) { return fleet.runs[fleet.sockets[end].run].alive(); };
+      if (is_alive(socket) && fleet.sockets[socket].open() != is_alive(socket ^ 1)) ++wrong;
+    }
+    return wrong;
+  }
+  void expect_calm() {
+    EXPECT_EQ(count_agents(&Node::is_overloaded), 0);
+    for (auto& machine : fleet.machines) machine.packets = 0;
+    fleet.run(1s);
+    for (const auto& machine : fleet.machines) ASSERT_LT(machine.packets, 300);
+    EXPECT_EQ(wrong_sockets(), 0);
+  }
+
+  Simulation fleet{kHosts, 2, 1, {.note_condemned = false}};
+};
+
+TEST_F(Overloads, OneThatAShortCutStartsEndsWithNoVerdict) {
+  cut_a_rack_briefly();
+  fleet.run(1s);
+  ASSERT_GT(count_agents(&Node::is_overloaded), kHosts / 2);
+  fleet.run(kLongestQueue);
+  expect_calm();
+  EXPECT_EQ(count_agents([](const Node& agent) { return agent.counters().verdicts != 0; }), 0);
+}
+
+TEST_F(Overloads, AgentsThatStartTogetherKeepEveryConnection) {
+  for (size_t host = 0; host < kHosts; ++host) fleet.restart_agent(host);
+  fleet.run(30s);
+  EXPECT_EQ(wrong_sockets(), 0);
+  // A known fault: see journal/overload-of-the-fleet.md.
+  const bool is_calm = count_agents(&Node::is_overloaded) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_calm), "is_calm");
+}
+
+TEST_F(Overloads, CrashesDuringOneGiveTheirErrors) {
+  cut_a_rack_briefly();
+  fleet.crash_host(kHosts - 1);
+  fleet.crash_vm(kRack, kRack);
+  fleet.run(2 * kLongestQueue);
+  expect_calm();
+}
+
+TEST_F(Overloads, ARacksDeathThatCausesOneGivesItsErrors) {
+  for (size_t host = kHosts - kRack; host < kHosts; ++host) fleet.crash_host(host);
+  fleet.run(30s);
+  expect_calm();
+}
+
+TEST_F(Overloads, LinksTooSlowForAnIdleFleetCostNoConnectionNorAnAnnouncedPause) {
+  constexpr size_t kPaused = 33;
+  fleet.machines[kPaused].agent->announce_pause(1min, fleet.now);
+  fleet.run(1s);
+  fleet.machines[kPaused].paused = true;
+  fleet.machines[kPaused].side = 1;
+  fleet.racks.packets_a_second = kRack * 50;
+  fleet.run(30s);
+  EXPECT_GT(count_agents(&Node::is_overloaded), kHosts / 2);
+  EXPECT_EQ(wrong_sockets(), 0);
+  // So is this.
+  const size_t judges = count_agents([](const Node& agent) { return agent.counters().verdicts != 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(judges, 0), "judges");
+}
+
+}  // namespace
+}  // namespace nearwire::fleet

@@ -1,0 +1,6 @@
+include(../support/pytest.cmake)
+set(agent_helpers PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
+add_bpf(foreign_map.bpf.c)
+add_pytest(rerouting.here test_rerouting.py ENVIRONMENT ${agent_helpers})
+add_pytest(rerouting.debians_kernel test_debians_kernel.py ENVIRONMENT ${agent_helpers})
+give_own_cores(2 rerouting.debians_kernel)

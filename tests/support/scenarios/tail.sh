@@ -1,0 +1,56 @@
+# shellcheck shell=bash
+# Starts a server that echoes 3,000 bytes one by one, which puts a connection on rings, and then sends 1,000 more
+# and closes. Writes tail.h for its clients, which find it in $PEER.
+# shellcheck source=tests/support/rig/lab.sh
+. "$(dirname "$0")/rig/lab.sh"
+
+cat >server.py <<'END'
+import socket
+listener = socket.create_server(("", 7000)); listener.settimeout(60)
+open("up", "w").close()
+while True:
+    s = listener.accept()[0]
+    for _ in range(3000): s.sendall(s.recv(1))
+    s.sendall(b"x" * 1000)
+    s.close()
+END
+cat >tail.h <<'END'
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#define OWN_READ "\x31\xc0\x0f\x05\xc3"  // xor %eax, %eax; syscall; ret
+static int connect_to_peer(void) {
+  struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(getenv("PEER"))}};
+  int s = socket(AF_INET, SOCK_STREAM, 0);
+  if (connect(s, (void *)&to, sizeof to)) _exit(2);
+  return s;
+}
+static int warm_connection(void) {
+  int s = connect_to_peer();
+  char byte = 0;
+  for (int i = 0; i < 3000; ++i) write(s, &byte, 1), read(s, &byte, 1);
+  return s;
+}
+static void read_tail_and_exit(int s, ssize_t (*take)(int, void *, size_t)) {
+  char bytes[4096];
+  long total = 0, got;
+  while ((got = take(s, bytes, sizeof bytes)) > 0) total += got;
+  dprintf(1, "%ld bytes, then %s\n", total, got ? "an error" : "a clean EOF");
+  _exit(0);
+}
+END
+("$nw" lab exec vm0 -- python3 server.py &) 2>/dev/null
+for _ in $(seq $((10 * seconds))); do [ -e up ] && break; sleep 0.1; done
+PEER=$("$nw" lab addr vm0)
+export PEER
+compare_tails() {
+  compare "$@"
+  [[ $expected == "1000 bytes, then a clean EOF"* ]] || exit 2
+}
+# Shows that the connection was on rings, so that the right bytes were the work of the kernel's hook.
+need_call_turned_back() {
+  ((control || result != 0)) || "$nw" backstop status | grep -E '^calls_turned_back +[1-9]' || exit 2
+}

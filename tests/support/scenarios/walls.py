@@ -1,0 +1,45 @@
+"""An ordinary stateful firewall, which lets clients reach port 7000, and a request whose answer no ring holds."""
+
+import os
+import socket
+import struct
+import subprocess
+
+from rig.pair import need_ring_bytes, nw, warm
+
+ANSWER = 1_500_000
+RULES = "ct state established accept; tcp dport != 7000 drop;"
+
+
+def flush_table():
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 12) as netfilter:
+        netfilter.send(struct.pack("IHHII4x", 20, 0x102, 1, 0, 0))
+
+
+def table_for(hook):
+    return f"table ip wall {{ chain in {{ type filter hook {hook} priority 0; {RULES} }}; }}"
+
+
+def wall_in_vm(vm):
+    nw("lab", "exec", "--plain", vm, "--", "nft", table_for("input"))
+
+
+def wall_in_host(host):
+    enter = ["nsenter", f"--net=/run/nearwire/labs/{os.environ['NEARWIRE_LAB']}/netns/fabric"]
+    subprocess.run([*enter, *f"ip link set br-{host} type bridge nf_call_iptables 1".split()], check=True)
+    subprocess.run([*enter, "nft", table_for("forward")], check=True)
+
+
+def dial(client, server, vm):
+    server("l = socket.create_server(('', 7000))\n0")
+    client(f"c = dialled = socket.create_connection(({nw('lab', 'addr', vm)!r}, 7000))\n0")
+    server("c = accepted = l.accept()[0]; l.close()\n0")
+    warm(client, server)
+
+
+def ask(client, server):
+    """The client's `answer` then waits for the answer's size."""
+    server("c = accepted\n0"), client("dialled.send(b'?')")
+    need_ring_bytes(server)
+    server(f"background(lambda: accepted.recv(1) and accepted.sendall(bytes({ANSWER})))\n0")
+    client(f"answer = background(lambda: dialled.recv({ANSWER}, socket.MSG_WAITALL))\n0")

@@ -1,0 +1,5 @@
+include(../support/pytest.cmake)
+add_pytest(traffic.view test_view.py ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/operations)
+add_pytest(traffic.advice test_advice.py)
+add_pytest(traffic.cells test_cells.py)
+add_pytest(traffic.reports test_reports.py)
