@@ -508,8 +508,10 @@ long after_direct_transfer(const Call& call, long result) {
 
 long after_direct_end(const Call& call) {
   const Socket* socket = socket_at(call.arg[0]);
+  // In this order, since a step holds its error before it ends.
   if (socket == nullptr ||
-      !(socket->has(Fact::kHadEarlyCall) || socket->holders.may_be_shared() || may_have_been_dumped.load()))
+      !(socket->taking_steps.load() != 0 || socket->error.load() != 0 || socket->has(Fact::kHadEarlyCall) ||
+        socket->holders.may_be_shared() || may_have_been_dumped.load()))
     return 0;
   const long result = on_socket<judge_direct_end>(call);
   return result == kPass ? 0 : result;

@@ -26,6 +26,7 @@ namespace {
 void take_over_from_child(Socket& socket, uint8_t tag) {
   const bool has_lock = process_lock.has_tag(tag);
   const bool has_both_turns = socket.in.turn.has_tag(tag) && socket.out.turn.has_tag(tag);
+  socket.options_lock.has_tag(tag) ? socket.options_lock.unlock() : socket.options_lock.wake_one();
   if (has_lock) {
     finish_resending();
     finish_leaving(socket, has_both_turns);

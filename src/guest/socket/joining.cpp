@@ -32,6 +32,7 @@ bool may_have_direct_call(const Socket& socket, Use use) {
 void learn_taken(Socket& socket) {
   // A direct write may be asleep in the kernel, which counts as one of `sleeping_writes` would.
   if (may_have_direct_call(socket, Use::kAny)) return;
+  const Locked locked(socket.options_lock);
   // Otherwise FIONREAD stops at an urgent mark, and the count would be too high.
   const bool stops_at_mark = socket.programs_options.urgent_in_line == 0;
   if (stops_at_mark) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);

@@ -35,7 +35,10 @@ void await_agents_loan(Socket& socket, uint32_t tenancy) {
 
 // The options come first, since the writer trusts the bit.
 void hold_options(Socket& socket) {
-  if (socket.descriptor < 0 || (own_tenancy(socket).state.load() & Tenancy::kAnswersForUnread) != 0) return;
+  const Locked locked(socket.options_lock);
+  if (socket.descriptor < 0 || !has_unread_in_ring(socket) ||
+      (own_tenancy(socket).state.load() & Tenancy::kAnswersForUnread) != 0)
+    return;
   kWhileUnread.apply(socket.descriptor);
   const uint32_t tenancy = own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread);
   // Another holder has read the last byte meanwhile, and will not look again.
@@ -52,6 +55,7 @@ void put_options_back(Socket& socket, uint32_t tenancy) {
 // Only the first holder to find the ring empty does this, since the program may change its options
 // afterwards.
 void release_options(Socket& socket) {
+  const Locked locked(socket.options_lock);
   const uint32_t tenancy = own_tenancy(socket).state.fetch_or(Tenancy::kDrained);
   if ((tenancy & Tenancy::kDrained) == 0) put_options_back(socket, tenancy);
 }
@@ -205,6 +209,10 @@ void answer_for_unread_before_write(Socket& socket) {
   if (slot_is_spent(socket) && has_unread_in_ring(socket)) hold_options(socket);
 }
 
+void release_options_if_read(Socket& socket) {
+  if (slot_is_spent(socket) && !has_unread_in_ring(socket)) release_options(socket);
+}
+
 // Another holder's change is in a mark on the kernel's socket.
 HeldOptions programs_options(const Socket& socket) {
   return socket.holders.may_be_shared()
@@ -262,7 +270,7 @@ bool save_unread(Socket& socket) {
   SavedBytes* saved = takes_marks ? SavedBytes::create_packed(room) : SavedBytes::create(room);
   if (saved == nullptr) return false;
   channel::freeze(ring);
-  if (has_unread(ring)) hold_options(socket);
+  hold_options(socket);
   const size_t count =
       channel::left_to_reader(ring, own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread));
   saved->keep_last(std::min(count, room));
@@ -276,6 +284,7 @@ bool save_unread(Socket& socket) {
   if (!is_whole || count == 0) {
     saved->unmap();
     is_whole ? empty_frozen_ring(ring) : end_rings(socket, Cause::kNonsense);
+    release_options_if_read(socket);
     return true;
   }
   saved->publish(socket.descriptor,
@@ -308,9 +317,9 @@ void end_rings_before_shutdown(Socket& socket) {
   match_options_to_ring(socket);
 }
 
-void join_in_saving(Socket& socket) {
+bool join_in_saving(Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && channel::is_frozen(socket.incoming(*slot))) end_rings_and_save(socket);
+  return slot == nullptr || !channel::is_frozen(socket.incoming(*slot)) || try_to_end_rings_and_save(socket);
 }
 
 // The chore brings the socket to `drain`, which removes the mark.

@@ -6,7 +6,8 @@
 // way, and the channel stays mapped for as long as it takes.
 //
 // Unread bytes that the kernel does not have must still turn a close or a death into a reset. So the socket
-// has the options kWhileUnread from the seal until the last of them is read.
+// has the options kWhileUnread from the seal until the last of them is read. A busy turn may put off setting
+// them, since the peer waits for the word that they are set. Nothing may put off their end.
 #pragma once
 
 #include "guest/socket/rebuilding.hpp"
@@ -32,6 +33,9 @@ size_t unread_by_any_holder(const Socket& socket);
 // With the sending turn, after a write over TCP has been announced and before it is made. The peer may take
 // bytes that were announced after a seal as proof that its own are safe (lost_bytes.hpp).
 void answer_for_unread_before_write(Socket& socket);
+// With the receiving turn or process_lock, once a byte has left the ring. The call that took the last may go
+// on to read the kernel's socket, and the program may exit or execute another as soon as it returns.
+void release_options_if_read(Socket& socket);
 // The program's own values of the held options, while the socket has a slot.
 HeldOptions programs_options(const Socket& socket);
 
@@ -70,8 +74,9 @@ HeldOptions options_to_show(Socket& socket);
 bool try_to_end_rings_and_save(Socket& socket);
 // The same, but then the connection fails visibly.
 void end_rings_and_save(Socket& socket);
-// Saves them if another holder has, since what the holders share is then in the saved bytes' marks.
-void join_in_saving(Socket& socket);
+// Saves them if another holder has, since what the holders share is then in the saved bytes' marks. False
+// if there is no memory.
+bool join_in_saving(Socket& socket);
 
 // The rest need process_lock, and never wait for a turn.
 

@@ -141,42 +141,76 @@ long change_blocking(Socket& socket, const Call& call, bool nonblocking) {
   return result;
 }
 
-HeldOptions with_change(HeldOptions programs, const Call& call, int descriptor) {
-  is_option(call, SOL_SOCKET, SO_LINGER)
-      ? get_option(descriptor, SOL_SOCKET, SO_LINGER, programs.on_close)
-      : get_option(descriptor, SOL_SOCKET, SO_OOBINLINE, programs.urgent_in_line);
-  return programs;
-}
+// The program's setsockopt of a held option.
+class HeldChange {
+ public:
+  HeldChange(Socket& socket, const Call& call)
+      : socket_(socket), call_(call), is_linger_(is_option(call, SOL_SOCKET, SO_LINGER)) {}
 
-long set_held_option(Socket& socket, const Call& call) {
-  join_in_saving(socket);
-  if (socket.saved.load() != nullptr) {
-    const InTurn turn(socket, socket.in.turn);
-    SavedBytes* saved = socket.saved.load();
-    const SavedBytes::Turn shared_turn(saved, socket.descriptor);
-    const long result = make(call);
-    if (result != 0 || saved == nullptr || saved->unread() == 0) return result;
-    saved->hold_options(socket.descriptor,
-                        with_change(saved->programs_options(socket.descriptor), call, socket.descriptor));
-    return 0;
+  // The value is copied first, so that no page is waited for under a lock. The unread bytes may be saved at
+  // any moment, and the change is then made where they have gone.
+  long run() {
+    const size_t size = is_linger_ ? sizeof value_ : sizeof(int);
+    if (!copy(&value_, pointer<void>(call_.arg[3]),
+              std::min<size_t>(static_cast<socklen_t>(call_.arg[4]), size)))
+      return make(call_);
+    for (;;) {
+      if (!join_in_saving(socket_)) return -ENOMEM;
+      if (const auto result = socket_.saved.load() != nullptr ? beside_saved() : beside_ring())
+        return *result;
+    }
   }
-  // The value is copied first, so that no page is waited for under process_lock.
-  linger value{};
-  const size_t size = std::min<size_t>(static_cast<socklen_t>(call.arg[4]), sizeof value);
-  if (!copy(&value, pointer<void>(call.arg[3]),
-            is_option(call, SOL_SOCKET, SO_LINGER) ? size : std::min(size, sizeof(int))))
-    return make(call);
-  const Locked locked(process_lock);
-  const long result = sys(SYS_setsockopt, call.arg[0], call.arg[1], call.arg[2], &value, call.arg[4]);
-  if (result != 0 || socket.slot.load() == nullptr) return result;
-  socket.programs_options = with_change(programs_options(socket), call, socket.descriptor);
-  if (socket.holders.may_be_shared()) socket.programs_options.publish(socket.descriptor);
-  if (has_unread_in_ring(socket) &&
-      (own_tenancy(socket).state.load() & (Tenancy::kLingerDone | Tenancy::kAnswersForUnread)) != 0) {
-    kWhileUnread.apply(socket.descriptor);
+
+ private:
+  [[nodiscard]] long tell_kernel() const {
+    return sys(SYS_setsockopt, descriptor_for(socket_, static_cast<int>(call_.arg[0])), SOL_SOCKET,
+               call_.arg[2], &value_, call_.arg[4]);
   }
-  return 0;
-}
+
+  // The kernel may have the agent's value by now. Only it knows how it shows a negative time.
+  [[nodiscard]] HeldOptions changed(HeldOptions programs) const {
+    const bool is_on = value_.l_onoff != 0;
+    (is_linger_ ? programs.on_close.l_onoff : programs.urgent_in_line) = is_on ? 1 : 0;
+    if (!is_linger_ || !is_on) return programs;
+    programs.on_close.l_linger = value_.l_linger;
+    if (linger shown{}; value_.l_linger < 0 && get_option(socket_.descriptor, SOL_SOCKET, SO_LINGER, shown) &&
+                        shown.l_linger != 0)
+      programs.on_close = shown;
+    return programs;
+  }
+
+  std::optional<long> beside_saved() {
+    const InTurn turn(socket_, socket_.in.turn);
+    SavedBytes* saved = socket_.saved.load();
+    if (saved == nullptr) return std::nullopt;
+    const SavedBytes::Turn shared_turn(saved, socket_.descriptor);
+    const long result = tell_kernel();
+    if (result == 0 && saved->unread() > 0)
+      saved->hold_options(socket_.descriptor, changed(saved->programs_options(socket_.descriptor)));
+    return result;
+  }
+
+  // Another holder freezes the ring before it reads the program's values, and the agent seals it before it
+  // sets its own. This does each two the other way round.
+  std::optional<long> beside_ring() {
+    const Locked locked(process_lock);
+    if (socket_.saved.load() != nullptr) return std::nullopt;
+    const Locked changing(socket_.options_lock);
+    const long result = tell_kernel();
+    if (result != 0 || socket_.slot.load() == nullptr) return result;
+    socket_.programs_options = changed(programs_options(socket_));
+    if (socket_.holders.may_be_shared()) socket_.programs_options.publish(socket_.descriptor);
+    if (!has_unread_in_ring(socket_) || socket_.has(Fact::kRingIsNonsense)) return 0;
+    constexpr uint32_t kHeld = Tenancy::kLingerWanted | Tenancy::kLingerDone | Tenancy::kAnswersForUnread;
+    if ((own_tenancy(socket_).state.load() & kHeld) != 0) kWhileUnread.apply(socket_.descriptor);
+    return may_be_rebuilt(socket_) ? std::nullopt : std::optional(result);
+  }
+
+  Socket& socket_;
+  const Call& call_;
+  const bool is_linger_;
+  linger value_{};  // SO_OOBINLINE's is in the first field
+};
 
 // After a getsockopt that succeeded, so the program's memory is good.
 template <typename T>
@@ -283,7 +317,7 @@ long set_socket_option(Socket& socket, const Call& call) {
     case OptionKind::kLoaded:
       return change_and_reload(socket, call);
     case OptionKind::kHeld:
-      return set_held_option(socket, call);
+      return HeldChange(socket, call).run();
     case OptionKind::kKernelOnly:
       return set_kernels_option(socket, call);
     case OptionKind::kRewires:

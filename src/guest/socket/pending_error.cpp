@@ -68,8 +68,11 @@ void learn_of_relatives_error(Socket& socket) {
   if (const int error = taken_error(socket)) hold_error(socket, error);
 }
 
-// A holder that is stopped in its step cannot say which error it has.
+// No step sleeps on a closed socket, so a thread's is soon over. Another holder may be stopped in its step,
+// and cannot say which error it has.
 void learn_of_taken_error(Socket& socket) {
+  while (socket.taking_steps.load() != 0 && tcp_state(socket.descriptor) == TcpState::kClosed)
+    nap(50 * kMicrosecond);
   if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
   if (!socket.holders.may_be_shared()) {
     if (was_reset_before_dump(socket)) hold_error(socket, ECONNRESET);
@@ -81,8 +84,16 @@ void learn_of_taken_error(Socket& socket) {
   hold_error(socket, taken != 0 ? taken : ECONNRESET);
 }
 
-TakingStep::TakingStep(const Socket& socket)
-    : descriptor_(socket.holders.may_be_shared() ? socket.descriptor : -1) {
+MayTakeError::MayTakeError(Socket& socket) : socket_(socket) {
+  socket_.taking_steps.fetch_add(1);
+}
+
+MayTakeError::~MayTakeError() {
+  socket_.taking_steps.fetch_sub(1);
+}
+
+TakingStep::TakingStep(Socket& socket)
+    : for_threads_(socket), descriptor_(socket.holders.may_be_shared() ? socket.descriptor : -1) {
   if (descriptor_ >= 0) set_process_mark(descriptor_, wire::kTakingMark);
 }
 

@@ -23,7 +23,8 @@ void leave_stand_in_error(const Socket& socket);
 long past_stand_in_error(const Socket& socket, long result);
 // Once the socket has changed hands, so that the next holder gets an error that a relative has taken.
 void learn_of_relatives_error(Socket& socket);
-// When the kernel has answered a read with 0, as it does once the error has been taken or lost in a dump.
+// When the kernel has answered a read with 0, as it does once the error has been taken or lost in a dump. It
+// may wait for another thread's step, so no lock or turn may be held.
 void learn_of_taken_error(Socket& socket);
 // 0 if there is none.
 int held_error(const Socket& socket);
@@ -32,15 +33,29 @@ long take_held_error(Socket& socket);
 // Whether a holder of a shared socket has reported one.
 bool was_error_told(const Socket& socket);
 
-// Around a later step of a write, until any error that it takes is held. With the sending turn.
+// Around a kernel call that follows bytes of the same call of the program's, until any error that it takes is
+// held. Meanwhile the process's other threads do not believe an end of file.
+class MayTakeError {
+ public:
+  explicit MayTakeError(Socket& socket);
+  ~MayTakeError();
+  MayTakeError(const MayTakeError&) = delete;
+  MayTakeError& operator=(const MayTakeError&) = delete;
+
+ private:
+  Socket& socket_;
+};
+
+// The same for the other holders too, in a write. With the sending turn.
 class TakingStep {
  public:
-  explicit TakingStep(const Socket& socket);
+  explicit TakingStep(Socket& socket);
   ~TakingStep();
   TakingStep(const TakingStep&) = delete;
   TakingStep& operator=(const TakingStep&) = delete;
 
  private:
+  MayTakeError for_threads_;
   int descriptor_;  // -1 if the socket has no other holder
 };
 

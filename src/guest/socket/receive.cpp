@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
@@ -61,8 +62,6 @@ class Reception {
     while (step()) handle_agent_notices();
     if (transfer_.done > 0 && !peek_) show_progress(socket_, transfer_.done);
     if (topped_up_ > 0) count_tcp_traffic(socket_, topped_up_, false);
-    // The socket may have reset-on-close for the bytes just read, and the process may exit without another
-    // call.
     if (has_emptied_) lock_and_settle(socket_);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
@@ -233,6 +232,7 @@ class Reception {
       socket_.read_at = rough_now();
     } else {
       has_emptied_ = slot_is_spent(socket_);
+      release_options_if_read(socket_);
     }
     return result;
   }
@@ -266,6 +266,7 @@ class Reception {
     const size_t queued = waiting_in_kernel(descriptor());
     if ((queued > 0 || wait_all_) && is_at_urgent_mark()) return kNothingAtHand;
     if (queued == 0) return -EAGAIN;
+    const MayTakeError taking(socket_);
     const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
     if (has_taken_fatal_error(descriptor(), result))
       hold_taken_error(socket_, static_cast<int>(-as_reported(socket_, result)));
@@ -381,6 +382,8 @@ class Reception {
   bool read_kernel() {
     if (std::exchange(has_emptied_, false)) lock_and_settle(socket_);
     handle_agent_notices();
+    std::optional<MayTakeError> taking;
+    if (transfer_.done > 0) taking.emplace(socket_);
     long result = call_kernel();
     end_kernel_call(result);
     if (result == kTryAgain) return true;

@@ -154,6 +154,8 @@ void change_descriptor(Socket& socket, int descriptor) {
 void inherit(Socket& socket) {
   socket.in.turn.forget_holder();
   socket.out.turn.forget_holder();
+  socket.options_lock.forget_holder();
+  if (socket.taking_steps.load() != 0) socket.taking_steps.store(0);
   if (socket.in.tcp.calls + socket.out.tcp.calls != 0) {
     socket.in.tcp = socket.out.tcp = {};
     socket.tcp_under_way = 0;

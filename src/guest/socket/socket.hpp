@@ -171,10 +171,14 @@ struct alignas(64) Socket : File {
   // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
   int acceptors_copy;
   uint32_t acceptors;
-  int proof_pipe;     // a private descriptor (ring_proof.hpp), or -1. Under process_lock
-  Atomic<int> error;  // this process's copy of a held error (pending_error.hpp)
+  int proof_pipe;                 // a private descriptor (ring_proof.hpp), or -1. Under process_lock
+  Atomic<int> error;              // this process's copy of a held error (pending_error.hpp)
+  Atomic<uint32_t> taking_steps;  // see MayTakeError
   KernelOptions options;
-  // As of taking the slot, or of this process's last change. Under process_lock.
+  // Held while the guest changes the held options of a socket that has a slot and no saved bytes. It comes
+  // after every other lock and turn.
+  ProcessLock options_lock;
+  // As of taking the slot, or of this process's last change. Changes under process_lock and `options_lock`.
   HeldOptions programs_options;
   Flow flow;
   Offering offering;
