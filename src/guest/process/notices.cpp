@@ -141,11 +141,11 @@ void give_up_descriptors(int needed) {
   for (Socket& socket : sockets) close_proof_pipe(socket);
   // The bell has just been used to wake other threads, for unread bytes or because their BellSets now hear
   // nothing else. Closing it would take that back.
-  bool any_unread = false;
-  for (const Socket& socket : sockets) any_unread |= socket.is(State::kDraining) || socket.is(State::kSaved);
+  const bool any_unread = may_have_unread_bytes();
   const bool has_woken = BellSet::is_any_in_use() || (any_unread && another_thread_is_in_a_call());
   if (!has_woken) return close_process_bell();
   if (process_bell() == needed) move_process_bell();
+  if (any_unread) evict_misplaced_sleepers();
 }
 
 }  // namespace nearwire::guest

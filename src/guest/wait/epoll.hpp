@@ -87,5 +87,9 @@ void listen_for_seals();
 void forget_channel(Mapping& mapping);
 // Closes every private descriptor that waiting has made. The process must have left its channels.
 void close_wait_descriptors();
+// After that, if the process's bell is still open. Threads that count on a closed bell wake, and do without.
+void evict_misplaced_sleepers();
+// Whether any socket may have some that the kernel lacks.
+bool may_have_unread_bytes();
 
 }  // namespace nearwire::guest

@@ -64,6 +64,7 @@ struct alignas(64) EpollSet : File {
   MappingSet mappings;          // * every channel that it listens to
   MappingSet unscanned;         // those of them that are not in `scanned`
   uint32_t guests_watches;      // how many
+  uint32_t sleepers_beside;     // see kBeside
   uint32_t suspects_removed;  // watches that have gone, of sockets that a hand-back may have shown as closed
   WatchIndex<&Watch::by_data, &Watch::data> by_data;                    // every watch
   WatchIndex<&Watch::by_descriptor, &Watch::descriptor> by_descriptor;  // those with no target
@@ -130,6 +131,22 @@ void forget_watches_holder();
 
 // ---- set_bells.cpp
 
+// It changes under process_lock.
+[[gnu::visibility("hidden")]] inline constinit Atomic<bool> bells_are_scarce;
+// With no lock held. Ends that once no socket has unread bytes.
+[[gnu::cold]] void review_scarcity();
+
+// A thread sleeps on the private set, by its descriptor, or else in one of these places.
+inline constexpr int kInside = -1;  // on the program's set
+inline constexpr int kBeside = -2;  // in a poll of that, unless the process has one thread
+inline constexpr int64_t kLongestSleepBeside = 10 * kMillisecond;
+
+// With the set's lock.
+inline int place_to_sleep(const EpollSet& set) {
+  if (set.bells_apart >= 0) return set.bells_apart;
+  return (!set.has_process_bell || set.has_one_shots) && bells_are_scarce.load() ? kBeside : kInside;
+}
+
 // With process_lock, and not the set's. False if the set's sleepers would not hear the channel.
 bool listen_to(EpollSet& set, Mapping& mapping);
 bool listen_for_inner_set(EpollSet& outer, Mapping& mapping);
@@ -165,8 +182,8 @@ void serve_other_users(EpollSet& set, Socket& socket);
 
 // Whether a wait would report something that the kernel does not know of.
 bool has_ring_events(EpollSet& set);
-// Around a sleep. The first returns a descriptor to poll in place of the set's, or -1. The second returns
-// whether the kernel's set has events, given whether what was polled was readable.
+// Around a sleep. The first returns a descriptor to poll in place of the set's, or kInside or kBeside. The
+// second returns whether the kernel's set has events, given whether what was polled was readable.
 int begin_polling(EpollSet& set);
 bool end_polling(EpollSet& set, int in_place, bool was_readable);
 

@@ -70,9 +70,9 @@ class Wait {
     WaitState& state = thread_.waits;
     const bool promises =
         is_busy(state) && state.yields.is_in_credit() && set_.sleepers == 0 && set_.scanned_count > 0;
-    const int apart = sleeps ? begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce) : -1;
+    const int place = sleeps ? begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce) : kInside;
     long result = 0;
-    if (!sleeps || (!has_reportable(set_) && apart == set_.bells_apart)) {
+    if (!sleeps || (!has_reportable(set_) && place == place_to_sleep(set_))) {
       const int64_t whole = sleeps ? deadline_.remaining() : 0;
       const int64_t timeout = promises ? std::min(whole, kLongestHold) : whole;
       const uint64_t asked_at = ticks_now();
@@ -81,9 +81,20 @@ class Wait {
       if (sleeps && (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond)))
         deadline_.expire();
     }
-    if (sleeps) end_sleep(set_, apart);
+    if (sleeps) end_sleep(set_, place);
+    if (sleeps && (place == kBeside || set_.is_evicting)) [[unlikely]]
+      stand_back();
     review_scanning(set_, sleeps && !is_busy(state));
     return result;
+  }
+
+  // An eviction ends every sleep at once, and lasts until the evicted threads have had the lock.
+  [[gnu::cold, gnu::noinline]] void stand_back() {
+    const bool would_spin = set_.is_evicting && kernel_.count() == 0 && set_.first_ready == nullptr;
+    set_.lock.unlock();
+    if (would_spin) nap(100 * kMicrosecond);
+    if (bells_are_scarce.load()) review_scarcity();
+    set_.lock.lock();
   }
 
   // True if something has come, or the kernel is due.

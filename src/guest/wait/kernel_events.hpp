@@ -24,14 +24,17 @@ class KernelEvents {
 
   // There must be none in the array yet. Returns how many entries the kernel gave, or an error.
   long ask(int64_t timeout) {
-    set_.kernel_is_due = was_cut_short_ = false;
+    set_.kernel_is_due = was_cut_short_ = has_heard_eviction_ = false;
     ++set_.turns;
     long result = 0;
     // Bells take up entries, so there may be more behind them. But once the program has an event of the
     // kernel's, asking again could repeat it.
     for (uint32_t round = 0; round <= kMaxMappings; ++round, timeout = 0) {
       bells_filled_it_ = false;
-      const long received = set_.bells_apart >= 0 ? ask_apart(timeout) : ask_programs_set(timeout, true);
+      const int place = place_to_sleep(set_);
+      const long received = place == kInside   ? ask_programs_set(timeout, true)
+                            : place == kBeside ? ask_from_beside(timeout)
+                                               : ask_apart(timeout);
       result = received < 0 ? received : result + received;
       if (received < 0 || !bells_filled_it_ || count_ > 0) break;
       restore_array(0);
@@ -51,6 +54,9 @@ class KernelEvents {
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
         if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
         if (tag.index() == Tag::kHangUp) note_hang_up();
+        // This one is level-triggered, so it comes again only after all else that was ready.
+        if (tag.index() == Tag::kEviction && std::exchange(has_heard_eviction_, true) && received == 1)
+          was_cut_short_ = false;
         ++bells;
       } else if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) {
         array()[count_++] = event;
@@ -98,6 +104,22 @@ class KernelEvents {
     return result < 0 ? result : count;
   }
 
+  // Likewise. It returns 0 only if the whole timeout has passed.
+  [[gnu::cold, gnu::noinline]] long ask_from_beside(int64_t whole) {
+    const int64_t timeout = std::min(whole, kLongestSleepBeside);
+    if (*channel::single_threaded != 0) return ask_programs_set(whole, true);
+    if (const long received = ask_programs_set(0, false); received != 0 || whole == 0) return received;
+    pollfd entry{set_.descriptor, POLLIN, 0};
+    set_.lock.unlock();
+    long result = block_under_mask(
+        call_of(SYS_ppoll, &entry, 1, TimeLimit(timeout).argument(), thread_.wait_mask, sizeof(uint64_t)),
+        thread_);
+    if (result == -EINVAL) result = poll_by_select(&entry, 1, timeout, thread_.wait_mask);
+    set_.lock.lock();
+    if (result < 0) return result == kRestart ? -EINTR : result;
+    return result > 0 || timeout < whole ? 1 : 0;
+  }
+
   long ask_programs_set(int64_t timeout, bool unlocks) {
     // Listed watches keep half of the array, so that neither source starves the other. They take turns at an
     // array of one.
@@ -133,6 +155,7 @@ class KernelEvents {
   uint32_t suspects_removed_ =
       0;  // the set's count when the kernel was asked. A direct call does not know it
   bool was_cut_short_ = false;
+  bool has_heard_eviction_ = false;  // in this `ask`
   bool bells_filled_it_ = false;
   epoll_event saved_[4];
 };

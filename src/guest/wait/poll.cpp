@@ -204,6 +204,8 @@ class Poll {
       look_again_at_ = std::min(look_again_at_, rough_now() + kSecond);
       return {finding.in_place, POLLIN, 0};
     }
+    if (finding.told == Kind::kEpoll && finding.in_place == kBeside && *channel::single_threaded == 0)
+      look_again_at_ = std::min(look_again_at_, rough_now() + kLongestSleepBeside);
     return {entry.descriptor, static_cast<short>(entry.events), 0};
   }
 

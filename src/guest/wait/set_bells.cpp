@@ -9,6 +9,10 @@
 // A thread may already be asleep where it would miss them: on the direct path when the set becomes mixed, or
 // in the program's set when they move apart. It is evicted by a level-triggered bell, which the last such
 // thread takes out again.
+//
+// A program near its descriptor limit needs the bells' numbers, and may still have unread bytes that the
+// kernel lacks. Bells are then scarce. No set takes the direct path, and threads sleep beside a set that has
+// none: they poll it for a short while at a time, and take its events under the lock.
 #include "guest/link/hang_up.hpp"
 #include "guest/link/session.hpp"
 #include "guest/link/sleep.hpp"
@@ -31,8 +35,12 @@ void remove_bell(int epoll, int bell) {
 
 // These need the set's lock.
 
+bool add_process_bell(EpollSet& set) {
+  return set.has_process_bell = register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+}
+
 bool has_misplaced_sleepers(const EpollSet& set) {
-  return (set.bells_apart >= 0 && set.sleepers_inside > 0) || is_noted(set.descriptor, Use::kWaits);
+  return (set.sleepers_inside > 0 && place_to_sleep(set) != kInside) || is_noted(set.descriptor, Use::kWaits);
 }
 
 void evict_sleepers(EpollSet& set) {
@@ -70,7 +78,7 @@ void give_up_bells_apart(EpollSet& set) {
   constexpr int64_t kNap = 100 * kMicrosecond;
   const Locked locked(set.lock);
   int apart = std::exchange(set.bells_apart, -1);
-  const auto has_sleepers = [&] { return set.sleepers > set.sleepers_inside; };
+  const auto has_sleepers = [&] { return set.sleepers > set.sleepers_inside + set.sleepers_beside; };
   if (has_sleepers() && register_tagged(apart, process_bell(), EPOLLIN, Tag::kEviction)) {
     for (int64_t waited = 0; has_sleepers() && waited < 100 * kMillisecond; waited += kNap) {
       set.lock.unlock();
@@ -79,7 +87,9 @@ void give_up_bells_apart(EpollSet& set) {
     }
     remove_bell(apart, process_bell());
   }
-  has_sleepers() ? void(set.bells_apart = apart) : close_private(apart);
+  if (!has_sleepers()) return close_private(apart);
+  set.bells_apart = apart;
+  if (set.is_mixed) add_process_bell(set);
 }
 
 // Only the process's bell tells an idle loop of the end of a channel that no set listens to. A process that
@@ -102,9 +112,16 @@ bool may_become_mixed(EpollSet& set) {
 
 void drop_bells(EpollSet& set, bool touch_kernel) {
   const Locked locked(set.lock);
-  if (touch_kernel && set.has_process_bell && set.descriptor >= 0) take_bells_out_of_programs_set(set);
+  if (touch_kernel && (set.has_process_bell || set.is_evicting) && set.descriptor >= 0)
+    take_bells_out_of_programs_set(set);
   set.mappings.for_each([&](Mapping& mapping) { drop_channel(set, index_of(mapping)); });
   set.has_process_bell = set.is_evicting = false;
+}
+
+void choose_every_path() {
+  for_each_set([](EpollSet& set) {
+    if (set.descriptor >= 0) choose_path(set);
+  });
 }
 
 }  // namespace
@@ -114,8 +131,9 @@ void take_bells_out_of_programs_set(EpollSet& set) {
   remove_bell(set.descriptor, process_bell());
 }
 
+// A set with no bell is about to be made mixed, or its sleepers look again by themselves.
 void wake_a_sleeper(EpollSet& set) {
-  if (set.sleepers > 0 && !(set.is_evicting && set.bells_apart < 0))
+  if (set.sleepers > 0 && set.has_process_bell && !(set.is_evicting && set.bells_apart < 0))
     register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
 }
 
@@ -123,7 +141,7 @@ void end_eviction_if_done(EpollSet& set) {
   if (has_misplaced_sleepers(set)) return;
   set.is_evicting = false;
   remove_bell(set.descriptor, process_bell());
-  register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+  if (set.has_process_bell) register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
 }
 
 void choose_path(EpollSet& set) {
@@ -137,7 +155,7 @@ void choose_path(EpollSet& set) {
   const bool has_work_for_others =
       set.shared != nullptr &&
       (set.sharing.joined_as == 0 || set.sharing.ring_holder != 0 || set.sharing.has_missed_changes);
-  set_path(set, set.is_mixed || has_work_for_others ? Path::kSet : Path::kDirect);
+  set_path(set, set.is_mixed || has_work_for_others || bells_are_scarce.load() ? Path::kSet : Path::kDirect);
 }
 
 bool make_mixed(EpollSet& set) {
@@ -148,10 +166,11 @@ bool make_mixed(EpollSet& set) {
   set.is_mixed = true;
   set_path(set, Path::kSet);
   if (was_direct) sync_notes();
-  if (make_process_bell() < 0 || (must_move && !move_bells_apart(set))) return false;
-  set.has_process_bell = register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+  const bool has_bells =
+      make_process_bell() >= 0 && (!must_move || move_bells_apart(set)) && add_process_bell(set);
+  if (!has_bells) bells_are_scarce.store(true);
   evict_sleepers(set);
-  return set.has_process_bell;
+  return has_bells;
 }
 
 bool listen_to(EpollSet& set, Mapping& mapping) {
@@ -203,14 +222,47 @@ void forget_channel(Mapping& mapping) {
 }
 
 void close_wait_descriptors() {
-  // A set that still has unread bytes to report keeps its means of waking a sleeper for them.
-  for_each_set([](EpollSet& set) {
-    if (set.guests_watches > 0 && set.sleepers > 0) return;
+  const bool has_bytes = may_have_unread_bytes();
+  if (has_bytes) {
+    bells_are_scarce.store(true);
+    choose_every_path();
+    sync_notes();
+  }
+  for_each_set([has_bytes](EpollSet& set) {
+    // Such a sleeper may just have been woken for an edge, and would not look again by itself.
+    if (!has_bytes && set.guests_watches > 0 && set.sleepers > 0) return;
     drop_bells(set, true);
     give_up_bells_apart(set);
   });
   BellSet::close_all(false);
   close_ear();
+}
+
+void evict_misplaced_sleepers() {
+  for_each_set([](EpollSet& set) {
+    const Locked locked(set.lock);
+    if (set.is_mixed && set.descriptor >= 0) evict_sleepers(set);
+  });
+}
+
+bool may_have_unread_bytes() {
+  bool has_any = false;
+  for (Socket& socket : sockets) {
+    has_any |= socket.is(State::kDraining) || socket.is(State::kSaved) || socket.is(State::kHandingBack) ||
+               (socket.is(State::kRing) && has_buffered(socket));
+  }
+  return has_any;
+}
+
+void review_scarcity() {
+  static constinit Atomic<int64_t> due_at;
+  const int64_t now = rough_now();
+  if (now < due_at.load()) return;
+  due_at.store(now + kSecond / 4);
+  const Locked locked(process_lock);
+  if (may_have_unread_bytes()) return;
+  bells_are_scarce.store(false);
+  choose_every_path();
 }
 
 }  // namespace nearwire::guest

@@ -47,6 +47,7 @@ int begin_polling(EpollSet& set) {
 }
 
 bool end_polling(EpollSet& set, int in_place, bool was_readable) {
+  if (in_place == kBeside) review_scarcity();
   const Locked locked(set.lock);
   if (was_readable && set.bells_apart >= 0) {
     FiredApart bells;

@@ -13,18 +13,18 @@ inline void ask_for_bells(EpollSet& set, Want wanted) {
   scan_doorbells(set, ticks_now());
 }
 
-// Returns the private set to sleep on, or -1 for the program's.
+// Returns the place to sleep.
 inline int begin_sleep(EpollSet& set, Want wanted) {
-  const int apart = set.bells_apart;
+  const int place = place_to_sleep(set);
   ++set.sleepers;
-  if (apart < 0) ++set.sleepers_inside;
+  if (place < 0) ++(place == kInside ? set.sleepers_inside : set.sleepers_beside);
   ask_for_bells(set, wanted);
-  return apart;
+  return place;
 }
 
 // The last sleeper takes the request back, so that a writer who finds the set awake makes no system call.
-inline void end_sleep(EpollSet& set, int apart) {
-  if (apart < 0) --set.sleepers_inside;
+inline void end_sleep(EpollSet& set, int place) {
+  if (place < 0) --(place == kInside ? set.sleepers_inside : set.sleepers_beside);
   if (set.is_evicting) end_eviction_if_done(set);
   if (--set.sleepers > 0) return;
   for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count)) {

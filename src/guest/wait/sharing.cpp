@@ -444,7 +444,8 @@ void sets_after_fork_in_child() {
     set.watches_lock.forget_holder();
     if (set.kind != File::Kind::kEpoll) continue;
     set.users.store(set.descriptor_count > 0 ? 1 : 0);
-    set.sleepers = set.sleepers_inside = set.sharing.joined_as = set.sharing.ring_holder = 0;
+    set.sleepers = set.sleepers_inside = set.sleepers_beside = 0;
+    set.sharing.joined_as = set.sharing.ring_holder = 0;
     stop_listening(set, false);
     if (set.descriptor >= 0) choose_path(set);
   }
