@@ -288,10 +288,11 @@ void RingSleep::look_out(int64_t timeout) {
   own.add(index_of(mapping_));
   relayed_mappings.for_each([&own](const Mapping& each) { own.add(index_of(each)); });
   if (companions_ == nullptr) {
-    bells_->drain(own, in_whole_milliseconds(timeout));
+    was_woken_ = bells_->drain(own, in_whole_milliseconds(timeout)) > 0;
     return;
   }
   const Companions::Ready ready = companions_->poll_beside(bells_->descriptor(), timeout);
+  was_woken_ = ready.other || ready.companion;
   if (ready.other) bells_->drain(own, 0);
   if (!ready.companion) return;
   const Locked locked(companies_lock);
@@ -309,6 +310,7 @@ bool RingSleep::sleep(Deadline& deadline) {
   const int64_t timeout = has_lookout ? whole : std::min(whole, kHearing);
   const long result = front::block(call_of(SYS_futex, &ring_.sleeping, FUTEX_WAIT | ring_futex_flags,
                                            expected_, TimeLimit(timeout).argument()));
+  was_woken_ = result == 0 || result == -EAGAIN;
   if (result != -ETIMEDOUT) return !signal_is_held();
   if (timeout == whole) return deadline.expire(), false;
   if (!is_heard_) return news_.set(), true;

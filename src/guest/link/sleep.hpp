@@ -113,12 +113,15 @@ class RingSleep {
       if (is_over() || is_dismissed()) break;
       if (!sleep(deadline)) return is_over() || deadline.remaining() > 0;
       if (is_over()) break;
+      was_woken_ = false;
     }
     return true;
   }
 
   // A companion has been ready, or nobody can watch them. The thread must poll them itself.
   [[nodiscard]] bool is_dismissed() const { return is_dismissed_.load(); }
+  // A signal is held, and goes before any news, since none ended the sleep. See Precedence.
+  [[nodiscard]] bool was_interrupted() const { return !was_woken_ && signal_is_held(); }
 
  private:
   friend struct Company;
@@ -139,7 +142,8 @@ class RingSleep {
   channel::Ring& ring_;
   KernelNews& news_;
   const Companions* companions_;
-  bool is_heard_;  // the socket is in the ear
+  bool is_heard_;          // the socket is in the ear
+  bool was_woken_ = true;  // or has not slept
   // Another thread sets one of these, and then clears the futex.
   Atomic<bool> is_lookout_{};
   Atomic<bool> is_dismissed_{};
@@ -152,12 +156,6 @@ class RingSleep {
   RingSleep* older_ = nullptr;  // in that
   RingSleep* newer_ = nullptr;
 };
-
-template <typename IsOver>
-bool sleep_on_ring(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor,
-                   Deadline& deadline, IsOver&& is_over) {
-  return RingSleep(mapping, incoming, news, descriptor).until(deadline, is_over);
-}
 
 // The rest need process_lock.
 

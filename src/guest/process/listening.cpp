@@ -108,8 +108,8 @@ long accept_attentively(Socket& listener, const Call& call) {
         (std::exchange(timeout, kNoticeInterval) != kFirstSleep || has_free_number()))
       continue;
     const long result = accept_after_wait(listener, call);
-    if (result != kRestart || signal_is_held())
-      return follow_accepted(result, descriptor_for(listener, given));
+    if (result != kRestart) return follow_accepted(result, descriptor_for(listener, given));
+    if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
     timeout = kNoticeInterval;
   }
   return -EBADF;

@@ -117,6 +117,7 @@ class Reception {
   // Takes what the guest has, and decides on the rest. kReadKernel leaves a kernel call counted.
   Next look() {
     const InTurn turn(socket_, socket_.in.turn);
+    if (precedence_.is_signals()) return end_with(interrupted(deadline_)), Next::kReturn;
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
     if (socket_.saved.load() != nullptr) return read_saved();
@@ -289,6 +290,7 @@ class Reception {
   // own.
   bool wait_for_holder() {
     if (may_block()) begin_waiting();
+    precedence_.note_awake();
     if (may_block() && signal_is_held()) return end_with(interrupted(deadline_));
     if (may_block() && deadline_.remaining() > 0) return nap(kMillisecond), true;
     post_news(socket_, SocketNews::kHasBytes);
@@ -316,11 +318,15 @@ class Reception {
              socket_.slot.load() != slot_ || socket_.kernel_news.is_set() || is_told_of_stall();
     };
     begin_waiting();
+    precedence_.note_awake();
     for (Spinner spinner(&deadline_, 1); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return end_with(interrupted(deadline_));
-      if (!sleep_on_ring(mapping, ring, socket_.kernel_news, socket_.descriptor, deadline_, has_news))
-        return end_with(-EAGAIN);
+      RingSleep sleep(mapping, ring, socket_.kernel_news, socket_.descriptor);
+      const bool is_in_time = sleep.until(deadline_, has_news);
+      if (sleep.was_interrupted()) return end_with(interrupted(deadline_));
+      if (!is_in_time) return end_with(-EAGAIN);
+      if (!mapping.sealed()) precedence_.note_awake();  // a migration's seal would not have woken TCP
       has_heard_kernel_ = true;
     }
     if (!has_heard_kernel_) hear_kernel_now_and_then();
@@ -342,12 +348,14 @@ class Reception {
     if (may_block() && (result == -EAGAIN || wait_all_)) begin_waiting();
     if (result != -EAGAIN || !may_block()) return result;
     if (!await_kernel(descriptor(), POLLIN, deadline_)) return -EAGAIN;
+    precedence_.note_awake();
     return signal_is_held() ? interrupted(deadline_) : kTryAgain;
   }
 
   // See Transfer::must_step_in_turn.
   long take_queued() {
     const InTurn turn(socket_, socket_.in.turn);
+    if (precedence_.is_signals()) return interrupted(deadline_);
     if (!waited_ && !socket_.is(State::kRing)) load_read_options(socket_);
     if (transfer_.done > 0) {
       // A read of an empty queue would take an error that must stay where every holder and call finds it.
@@ -438,6 +446,7 @@ class Reception {
   uint32_t taken_ = 0;             // the count of TCP bytes then
   long failure_ = 0;
   Deadline deadline_{Deadline::kNever};
+  Precedence precedence_;
 };
 
 // A signal during NEARWIRE_EAGER's wait for a slot ends a read that TCP would have had asleep by then.

@@ -104,6 +104,22 @@ inline long interrupted(const Deadline& deadline) {
   return front::this_thread().must_not_restart || !deadline.is_never() ? -EINTR : kRestart;
 }
 
+// Which goes first, where a call that has waited finds both its news and a held signal. In the kernel it is
+// the news if that woke the thread. But a thread that is stopped or frozen leaves its call, and then gets the
+// signal. A handler that jumps out or raises an exception would drop whatever such a call had taken.
+class Precedence {
+ public:
+  // The call is running, and has just found nothing or been woken.
+  void note_awake() { awake_at_ = ticks_now(); }
+  // A long absence since then may have been a stop.
+  [[nodiscard]] bool is_signals() const {
+    return awake_at_ != 0 && signal_is_held() && ticks_now() - awake_at_ > to_ticks(100 * kMillisecond);
+  }
+
+ private:
+  uint64_t awake_at_ = 0;
+};
+
 // Waits for the kernel's socket alone. False if the time ran out.
 inline bool sleep_in_kernel(int descriptor, short events, int64_t timeout) {
   pollfd entry{descriptor, events, 0};

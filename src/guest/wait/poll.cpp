@@ -192,7 +192,13 @@ class Poll {
       const uint32_t from_kernel = source == Source::kKernel ? static_cast<uint16_t>(answer++->revents) : 0;
       if (source != Source::kNone) ready += amend(index, result < 0 ? 0 : from_kernel) ? 1 : 0;
     }
-    return ready == 0 && result < 0 ? -EINTR : ready;
+    return result < 0 && (ready == 0 || (timeout != 0 && signal_is_held())) ? end_for_signal() : ready;
+  }
+
+  // Also if rings have news by now. See Precedence.
+  long end_for_signal() {
+    for (PollList::Entry& entry : std::span(list_.entries, list_.count)) entry.revents = 0;
+    return -EINTR;
   }
 
   pollfd question(size_t index) {
@@ -370,15 +376,19 @@ class Poll {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
              socket->slot.load() != slot || is_told_of_stall();
     };
+    bool was_interrupted = false;
     {
       RingSleep sleep(*socket->mapping, socket->incoming(*slot), socket->kernel_news, socket->descriptor,
                       companions.empty() ? nullptr : &companions);
       sleep.until(deadline_, is_over);
       was_dismissed_ = sleep.is_dismissed();
+      was_interrupted = sleep.was_interrupted();
     }
     const long ready = survey_once() > 0 && for_kernel_ == 0 ? 1
                        : for_kernel_ > 0                     ? ask_kernel(0, nullptr)
                                                              : 0;
+    // A companion may have been ready all along.
+    if (was_interrupted && ready == 1 && list_.entries[own].revents != 0) return end_for_signal();
     return ready == 0 && signal_is_held() ? -EINTR : ready;
   }
 
