@@ -148,7 +148,7 @@ SECTIONS {
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_112is_ready_forERKNS0_8EpollSetERKNS0_6SocketEj)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_112join_serviceERNS0_6SocketEh.part.0)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_112join_serviceERNS0_6SocketEh.part.0.cold)
-    *(.text*._ZN8nearwire5guest12_GLOBAL__N_112on_socket_orIXadL_ZNS0_9send_fileERNS0_6SocketERKNS0_4CallEEEXadL_ZNS1_9on_socketIXadL_ZNS0_18splice_from_socketES4_S7_EELi1EEElS7_EEEElS7_)
+    *(.text*._ZN8nearwire5guest12_GLOBAL__N_112on_socket_orIXadL_ZNS0_9send_fileERNS0_6SocketERKNS0_4CallEEEXadL_ZNS1_9on_socketIXadL_ZNS1_10splice_outES4_S7_EELi1EEElS7_EEEElS7_)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_113keep_clear_ofEl)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_114offer_if_eagerEl)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_115change_blockingERNS0_6SocketERKNS0_4CallEb)

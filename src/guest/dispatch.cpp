@@ -111,12 +111,19 @@ long set_option_or_repair(Socket& socket, const Call& call) {
   return set_socket_option(socket, call);
 }
 
+template <int kSeconds>
+void hand_back_for_splice(Socket& socket) {
+  HandBackPatience patience(kSeconds);
+  if (is_agent_there() && try_to_end_rings_and_save(socket)) try_hand_back(socket, patience);
+}
+
 // Without the hand-back it only waits longer, so that gets little patience.
-long splice_with_hand_back(Socket& socket, const Call& call) {
-  return splice_into_socket(socket, call, [](Socket& same) {
-    HandBackPatience patience(1);
-    if (is_agent_there() && try_to_end_rings_and_save(same)) try_hand_back(same, patience);
-  });
+long splice_in(Socket& socket, const Call& call) {
+  return splice_into_socket(socket, call, hand_back_for_splice<1>);
+}
+
+long splice_out(Socket& socket, const Call& call) {
+  return splice_from_socket(socket, call, hand_back_for_splice<wire::kHandBackPatienceSeconds>);
 }
 
 long shut_down_with_edge(Socket& socket, const Call& call) {
@@ -291,10 +298,9 @@ constexpr Rule rule_for(long number) {
     case SYS_sendmmsg:
       return {When::kAnyDescriptors, on_socket_or<send_messages, attentively<send_rights>>};
     case SYS_sendfile:
-      return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_from_socket, 1>>};
+      return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_out, 1>>};
     case SYS_splice:
-      return {When::kFirstOrThirdHasWord,
-              on_socket_or<splice_from_socket, on_socket<splice_with_hand_back, 2>>};
+      return {When::kFirstOrThirdHasWord, on_socket_or<splice_out, on_socket<splice_in, 2>>};
     case SYS_io_submit:
       return {When::kAnyDescriptors, submit_io};
 

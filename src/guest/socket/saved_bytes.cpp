@@ -116,6 +116,7 @@ bool SavedBytes::Turn::try_to_take(SavedBytes& saved, int descriptor) {
     if ((holder != 0 && is_alive(holder)) || !saved.turns_holder_.compare_exchange(holder, sys(SYS_getpid)))
       return false;
     in_memory_ = &saved;
+    if (saved.unread_ > 0 && saved.is_splicing_) saved.give_up(descriptor);
   } else if (saved.can_be_shared()) {
     if (!try_to_take_turn(descriptor)) return false;
     descriptor_ = descriptor;
@@ -126,6 +127,8 @@ bool SavedBytes::Turn::try_to_take(SavedBytes& saved, int descriptor) {
 
 void SavedBytes::Turn::catch_up(SavedBytes& saved) const {
   saved.unread_ = saved.unread_now(descriptor_);
+  if (saved.unread_ > 0 && surely_has_lasting_mark(descriptor_, wire::kSplicingMark))
+    saved.give_up(descriptor_);
   // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
   if (const auto asked = find_mark(descriptor_, wire::kAskedMark)) {
     if (Rebuilding(descriptor_, asked->number).await_outcome() != Rebuilding::kUntouched)
@@ -210,7 +213,25 @@ void SavedBytes::consume(size_t count, int descriptor) {
   }
   unread_ -= count;
   const auto kept = static_cast<int64_t>(unread_) + 1;
-  remove_lasting_marks(descriptor, {wire::kUnreadMark.start + kept, wire::kUnreadMark.length - kept});
+  remove_lasting_marks(descriptor,
+                       wire::mark_fields({wire::kUnreadMark.start + kept, 1}, wire::kSplicingMark));
+  is_splicing_ = false;
+}
+
+void SavedBytes::begin_splice(int descriptor) {
+  is_splicing_ = true;
+  set_lasting_mark(descriptor, wire::kSplicingMark);
+}
+
+void SavedBytes::call_off_splice(int descriptor) {
+  remove_lasting_marks(descriptor, wire::kSplicingMark);
+  is_splicing_ = false;
+}
+
+// Nobody can tell how many bytes the dead holder's pipe got.
+void SavedBytes::give_up(int descriptor) {
+  fail_visibly(descriptor);
+  consume(unread_, descriptor);
 }
 
 void SavedBytes::hold_options(int descriptor, const HeldOptions& programs) {

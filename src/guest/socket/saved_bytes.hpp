@@ -10,6 +10,8 @@
 // gains another. With no agent, a fork makes this object shared memory instead.
 #pragma once
 
+#include <utility>
+
 #include "guest/socket/held_options.hpp"
 #include "protocol/channel/atomic.hpp"
 
@@ -70,6 +72,10 @@ class SavedBytes {
   bool share_by_memory();
   [[nodiscard]] bool is_shared_by_memory() const { return is_shared_by_memory_; }
 
+  // With the receiving turn. True only once, so that no run of splices waits for a stopped agent again and
+  // again.
+  bool may_try_hand_back() { return !std::exchange(has_tried_hand_back_, true); }
+
   // Once the bytes are in, and before any other thread can see them. The first holder to save them tells the
   // socket their number and `programs`.
   void publish(int descriptor, const HeldOptions& programs);
@@ -84,12 +90,18 @@ class SavedBytes {
   [[nodiscard]] size_t unread() const { return unread_; }
   // Puts the program's options back with the last byte.
   void consume(size_t count, int descriptor);
+  // A pipe keeps its bytes if this holder dies before `consume`. The next to take the turn then resets the
+  // connection. The second is for a splice that has moved none.
+  void begin_splice(int descriptor);
+  void call_off_splice(int descriptor);
 
   // These two only while a byte is unread.
   void hold_options(int descriptor, const HeldOptions& programs);
   [[nodiscard]] HeldOptions programs_options(int descriptor) const;
 
  private:
+  void give_up(int descriptor);
+
   size_t size_;
   size_t unread_;                           // the last so many, as of this process's latest turn
   HeldOptions programs_;                    // as this process last knew them
@@ -97,6 +109,8 @@ class SavedBytes {
   bool is_packed_;
   bool is_private_;
   bool is_shared_by_memory_;
+  bool is_splicing_;
+  bool has_tried_hand_back_;
   bool was_kept_waiting_;  // in vain, at this process's latest try for the turn
 };
 

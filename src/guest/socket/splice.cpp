@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "guest/link/session.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
 #include "guest/socket/readiness.hpp"
@@ -130,7 +131,7 @@ class Pipe final : public Transfer {
     kernel_only = consumes = goes_in_pieces = true;
   }
 
-  long run(void (*try_hand_back)(Socket&) = nullptr) {
+  long run(void (*try_hand_back)(Socket&)) {
     if (size == 0) return kPass;
     if (socket_.barrier == wire::Reason::kNone || !is_kernels_alone(socket_)) {
       if (!is_valid()) return kPass;
@@ -142,6 +143,8 @@ class Pipe final : public Transfer {
       if (const long result = is_kernels_alone(socket_) ? 0 : await(); result != 0) return result;
       if (!receiving_ && poll_now(pipe_.descriptor(), POLLIN) == POLLHUP) return 0;
       if (!receiving_ && would_wait_for_spare_room()) try_hand_back(socket_);
+      if (receiving_ && !try_to_end_rings_and_save(socket_)) return -ENOMEM;
+      if (receiving_ && wants_kernel_to_splice()) try_hand_back(socket_);
     }
     return receiving_ ? receive(socket_, *this) : send(socket_, *this);
   }
@@ -155,6 +158,8 @@ class Pipe final : public Transfer {
       if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
       for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
     }
+    SavedBytes& saved = *socket_.saved.load();
+    saved.begin_splice(socket_.descriptor);
     size_t moved = 0;
     long result = 0;
     for (long sent = 0; moved < count && result == sent; moved += std::max(result, 0L)) {
@@ -164,6 +169,7 @@ class Pipe final : public Transfer {
     }
     for (const int end : ends) sys(SYS_close, end);
     if (moved > 0) return static_cast<long>(moved);
+    saved.call_off_splice(socket_.descriptor);
     return result == -EAGAIN && may_wait() ? kRestart : result;  // another writer has filled the pipe
   }
 
@@ -188,6 +194,20 @@ class Pipe final : public Transfer {
 
   [[nodiscard]] bool may_wait() const {
     return (splice_flags_ & SPLICE_F_NONBLOCK) == 0 && (mode_ & O_NONBLOCK) == 0;
+  }
+
+  // Only the kernel moves bytes and counts them in one step, which matters to a holder that outlives this
+  // one. A hand-back would wait for a holder that has the turn, and that one may be stopped.
+  bool wants_kernel_to_splice() {
+    {
+      const Locked locked(process_lock);
+      if (socket_.saved.load() == nullptr || socket_.holders.census(socket_.descriptor) == Census::kAlone)
+        return false;
+    }
+    const InTurn turn(socket_, socket_.in.turn);
+    SavedBytes* saved = socket_.saved.load();
+    return saved != nullptr && saved->unread_now(socket_.descriptor) > 0 &&
+           !find_mark(socket_.descriptor, wire::kTurnMark) && saved->may_try_hand_back();
   }
 
   // The steps stop at two thirds of the send buffer, where the kernel's own call would go on.
@@ -265,14 +285,14 @@ long splice_into_socket(Socket& socket, const Call& call, void (*try_hand_back)(
       .run(try_hand_back);
 }
 
-long splice_from_socket(Socket& socket, const Call& call) {
+long splice_from_socket(Socket& socket, const Call& call, void (*try_hand_back)(Socket&)) {
   const bool spliced = call.number == SYS_splice;
   const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
   if (has_offset) return kPass;
   return Pipe(socket, static_cast<int>(call.arg[spliced ? 0 : 1]),
               static_cast<int>(call.arg[spliced ? 2 : 0]), call.arg[spliced ? 4 : 3],
               spliced ? call.arg[5] : 0, true)
-      .run();
+      .run(try_hand_back);
 }
 
 }  // namespace nearwire::guest

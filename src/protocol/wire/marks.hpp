@@ -39,6 +39,9 @@ inline constexpr MarkField kOutsideMark = mark_field(1);
 inline constexpr MarkField kTurnMark = mark_field(2);
 // Lasting: its length, less 1, is how many of the saved bytes are unread.
 inline constexpr MarkField kUnreadMark = mark_field(3);
+// Lasting: the holder that has the turn is putting saved bytes in a pipe. It lies just past the kUnreadMark's
+// field, so that one call counts the bytes as read and removes it.
+inline constexpr MarkField kSplicingMark{kUnreadMark.start + kMarkValues + 1, 1};
 // Lasting: the program's own values of the options that are changed while saved bytes are unread.
 inline constexpr MarkField kOptionsMark = mark_field(4);
 // Lasting: a hand-back has been asked for. The number is the socket's stamp (positions.hpp) before that.
