@@ -92,8 +92,11 @@ base::Descriptor lock_machine() {
   struct statfs mounted {};
   if (statfs(kFileSystem, &mounted) != 0 || mounted.f_type != BPF_FS_MAGIC)
     base::fail("the BPF file system is not mounted: run mount -t bpf bpf {}", kFileSystem);
-  base::Descriptor lock = base::open_file(kFileSystem, O_RDONLY | O_DIRECTORY);
-  base::check(flock(lock.get(), LOCK_EX), "cannot lock {}", kFileSystem);
+  // Any user may be able to open the BPF file system, and so to lock it.
+  constexpr char kLock[] = "/run/nearwire/backstop";
+  base::make_lockable_folder(kLock);
+  base::Descriptor lock = base::open_file(kLock, O_RDONLY | O_DIRECTORY);
+  base::check(flock(lock.get(), LOCK_EX), "cannot lock {}", kLock);
   return lock;
 }
 

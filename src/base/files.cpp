@@ -1,6 +1,7 @@
 #include "base/files.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -34,6 +35,19 @@ std::string read_file(const std::filesystem::path& path) {
 
 void write_file(const std::filesystem::path& path, std::string_view text) {
   write_all(open_file(path, O_WRONLY), path, text);
+}
+
+void make_lockable_folder(const std::filesystem::path& path) {
+  constexpr mode_t kListing = S_IRGRP | S_IROTH;
+  const std::filesystem::path folder = (absolute(path) / "").parent_path();
+  create_directories(folder.parent_path());
+  if (mkdir(folder.c_str(), S_IRWXU | S_IXGRP | S_IXOTH) == 0) return;
+  if (errno != EEXIST) fail_errno("cannot make {}", folder.native());
+  if (!is_directory(folder)) fail("{} is not a folder", folder.native());
+  // A read-only disk refuses the change, which is no reason to stop.
+  if (struct stat old{};
+      stat(folder.c_str(), &old) == 0 && (old.st_mode & kListing) != 0 && (old.st_mode & S_ISVTX) == 0)
+    chmod(folder.c_str(), old.st_mode & ALLPERMS & ~kListing);
 }
 
 void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces,

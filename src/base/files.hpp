@@ -19,6 +19,10 @@ std::string read_file(const std::filesystem::path& path);
 // Writes to a file that exists, such as one in /proc or a cgroup.
 void write_file(const std::filesystem::path& path, std::string_view text);
 
+// Makes the folder if need be, and keeps other users from listing it, since whoever can open a folder can
+// lock it. They still reach its files by name. A shared folder such as /tmp is left as it is.
+void make_lockable_folder(const std::filesystem::path& path);
+
 // Readers see the old content or the new, even if the writer is killed.
 void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces,
                   mode_t mode = 0644);

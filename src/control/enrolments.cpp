@@ -19,7 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kFolderName[] = "containers";
 constexpr char kLiving[] = ".json";
 constexpr char kTombstone[] = ".deleted";
 // A VM's name may have 127 bytes, and a pod's may have far more.
@@ -27,11 +26,11 @@ constexpr size_t kLongestStem = 120;
 
 fs::path file_of(const fs::path& state_folder, std::string holder) {
   std::ranges::replace(holder, '/', '%');
-  return state_folder / kFolderName / (holder + kLiving);
+  return state_folder / kEnrolmentsFolderName / (holder + kLiving);
 }
 
 fs::path tombstone_of(const fs::path& state_folder, const Enrolment& enrolment) {
-  return state_folder / kFolderName / (std::to_string(enrolment.netns_cookie) + kTombstone);
+  return state_folder / kEnrolmentsFolderName / (std::to_string(enrolment.netns_cookie) + kTombstone);
 }
 
 using Addresses = std::vector<std::string>;
@@ -49,7 +48,7 @@ bool is_stranded(const Enrolment& enrolment) try {
 std::vector<Enrolment> read_files(const fs::path& state_folder, const char* extension) {
   std::vector<Enrolment> all;
   std::error_code absent;
-  for (const auto& entry : fs::directory_iterator(state_folder / kFolderName, absent)) {
+  for (const auto& entry : fs::directory_iterator(state_folder / kEnrolmentsFolderName, absent)) {
     if (entry.path().extension() != extension) continue;
     try {
       Enrolment& read = all.emplace_back(nlohmann::json::parse(base::read_file(entry.path())));
@@ -89,9 +88,11 @@ std::string free_name(const std::string& wanted, const std::function<bool(const 
 }
 
 Enrolments::Enrolments(fs::path state_folder) : state_folder_(std::move(state_folder)) {
-  fs::create_directories(state_folder_ / kFolderName);
-  lock_ = base::open_file(state_folder_ / kFolderName, O_RDONLY);
+  base::make_lockable_folder(state_folder_ / kEnrolmentsFolderName);
+  lock_ = base::open_file(state_folder_ / kEnrolmentsFolderName, O_RDONLY);
   base::check(flock(lock_.get(), LOCK_EX), "cannot lock the list of containers");
+  has_only_agent_ = faccessat(lock_.get(), ".", W_OK, 0) != 0 && has_running_agent(state_folder_);
+  if (has_only_agent_) return;
   all_ = read_enrolments(state_folder_);
   for (const Enrolment& each : read_tombstones(state_folder_)) {
     if (!is_alive(each)) fs::remove(tombstone_of(state_folder_, each));
@@ -129,7 +130,7 @@ void Enrolments::note_with_agent(const Enrolment& enrolment) const try {
 void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   std::erase_if(all_, [&](const Enrolment& each) {
     if (!chosen(each)) return false;
-    fs::remove(file_of(state_folder_, each.holder));
+    if (!has_only_agent_) fs::remove(file_of(state_folder_, each.holder));
     return true;
   });
 }
@@ -137,7 +138,8 @@ void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
 // A full disk must not keep the news from the agent. But its copy is asked for only if a file is missing, so
 // a namespace's other files would pass for the whole.
 void Enrolments::store(const Enrolment& enrolment) const try {
-  base::replace_file(file_of(state_folder_, enrolment.holder), nlohmann::json(enrolment).dump());
+  if (!has_only_agent_)
+    base::replace_file(file_of(state_folder_, enrolment.holder), nlohmann::json(enrolment).dump());
 } catch (const std::system_error& error) {
   const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
   const auto is_kin = [&](const Enrolment& each) { return each.netns_cookie == enrolment.netns_cookie; };
@@ -179,7 +181,22 @@ void Enrolments::vacate(const Enrolment& enrolment) const {
     // A full disk must not keep the news from a running agent.
   }
   tell("remove", enrolment);
-  fs::remove(tombstone);
+  if (!has_only_agent_) fs::remove(tombstone);
+}
+
+bool Enrolments::set_tenant(uint64_t cookie, const std::string& tenant) {
+  std::vector<Enrolment> changed;
+  for (Enrolment& each : all_) {
+    if (each.netns_cookie == cookie && std::exchange(each.vm.tenant, tenant) != tenant)
+      changed.push_back(each);
+  }
+  try {
+    for (const Enrolment& each : changed) store(each);
+  } catch (const std::system_error&) {
+    tell("add", changed.at(0));  // a bad disk must not leave it with the other tenant
+    throw;
+  }
+  return !changed.empty();
 }
 
 // For a namespace in which no container runs yet. The caller adds the VM again.
@@ -187,7 +204,11 @@ void Enrolments::rename(uint64_t cookie, const VmSpec& vm) {
   const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie);
   const Enrolment old = *first;
   const std::string name = name_for(vm.name, names_at_agent(vm.netns));
-  if (has_running_agent(state_folder_)) tell("remove", old);
+  try {
+    tell("remove", old);
+  } catch (const std::runtime_error&) {
+    // A frozen agent does it later, and the next one goes by the files.
+  }
   for (Enrolment& each : all_) {
     if (each.netns_cookie != cookie) continue;
     each.vm.name = name;
@@ -237,7 +258,7 @@ std::string Enrolments::name_for(const std::string& wanted, std::set<std::string
 
 // NOLINTNEXTLINE(misc-no-recursion): it starts again when the agent has made up for lost files
 void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
-                       Choices chosen) {
+                       const Choices& chosen) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
   const auto is_replaced = [&](const Enrolment& earlier) {
     return earlier.netns_cookie != cookie ||
@@ -257,25 +278,35 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   }
   if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
     return void(tell("add", *repeated));
-  Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses, 0, false, vm.name};
+  Enrolment enrolment{holder,
+                      network,
+                      vm,
+                      cookie,
+                      false,
+                      vm.addresses,
+                      0,
+                      false,
+                      chosen.alias.empty() ? vm.name : chosen.alias.substr(0, kLongestStem),
+                      chosen.tenant};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
     return each.netns_cookie == cookie && each.network.empty();
   };
   const bool is_first_container = std::ranges::none_of(all_, is_others);
-  bool changes_vm =
+  const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie);
+  const bool has_chosen =
+      std::ranges::any_of(all_, [&](const Enrolment& each) { return is_others(each) && each.chose_tenant; });
+  // A container that has lost all its networks takes the next one's tenant, unless it has chosen its own.
+  const bool is_reconnected = !network.empty() && first != all_.end() && first->vm.addresses.empty();
+  const bool gives_tenant = is_reconnected ? !has_chosen : chosen.tenant && is_first_container;
+  const bool changes_tenant = gives_tenant && set_tenant(cookie, vm.tenant);
+  const bool changes_name =
       chosen.name && is_first_container && std::ranges::any_of(all_, [&](const Enrolment& each) {
         return each.netns_cookie == cookie && each.vm.name != vm.name;
       });
-  if (changes_vm) rename(cookie, vm);
-  if (chosen.tenant && is_first_container) {
-    for (Enrolment& each : all_) {
-      if (each.netns_cookie != cookie || std::exchange(each.vm.tenant, vm.tenant) == vm.tenant) continue;
-      store(each);
-      changes_vm = true;
-    }
-  }
-  if (const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie); first != all_.end()) {
+  if (changes_name) rename(cookie, vm);
+  const bool changes_vm = changes_name || changes_tenant;
+  if (first != all_.end()) {
     enrolment.joined = true;
     enrolment.vm = first->vm;
     enrolment.vm.netns = vm.netns;
@@ -283,7 +314,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     // bring addresses that the other has given itself.
     const bool brings = !network.empty() || (is_first_container && vm.tenant == first->vm.tenant);
     enrolment.addresses = brings ? without(vm.addresses, first->vm.addresses) : Addresses();
-    if (!enrolment.addresses.empty() && vm.tenant != first->vm.tenant) {
+    if (!enrolment.addresses.empty() && vm.tenant != first->vm.tenant && !is_reconnected) {
       base::fail(
           "{} is in the tenant {}, so its connections on the network {} stay on TCP: give both the same "
           "tenant",
@@ -295,6 +326,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     const std::set<std::string> names = names_at_agent(vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
       return enrol(holder, network, vm, chosen);
+    if (chosen.only_joins) return;
     enrolment.vm.name = name_for(vm.name, names);
   }
   store(all_.emplace_back(enrolment));
@@ -365,15 +397,19 @@ void Enrolments::withdraw(const Enrolment& leaving) {
           ? leaving.addresses
           : without(heir.vm.addresses, sockets::addresses_of_netns(sockets::open_netns(heir.vm.netns).get()));
   heir.vm.addresses = without(heir.vm.addresses, lost);
-  heir.vm.addresses.empty() ? erase_if(shares_namespace) : set_addresses(cookie, heir.vm.addresses);
+  // A running container may get another network, and must then have the name and tenant that it chose.
+  const bool may_reconnect = takes_link && heir.network.empty();
+  heir.vm.addresses.empty() && !may_reconnect ? erase_if(shares_namespace)
+                                              : set_addresses(cookie, heir.vm.addresses);
   if (!lost.empty()) {
     // A VM ends with all its addresses, so the others go on as its next run. That would be on rings, which
     // one that has departed must not be.
-    if (heir.vm.addresses.empty() || !tell("add", heir, {{"addresses", lost}}).value("departed", false))
+    if (heir.vm.addresses.empty() ||
+        !tell("add", heir, {{"addresses", lost}, {"withdraws", true}}).value("departed", false))
       end(heir, takes_link);
   }
   if (!heir.vm.addresses.empty())
-    !lost.empty() || !leaving.joined ? void(tell("add", heir)) : note_with_agent(heir);
+    !lost.empty() || !leaving.joined ? void(tell("add", heir, {{"withdraws", true}})) : note_with_agent(heir);
 }
 
 }  // namespace nearwire::control

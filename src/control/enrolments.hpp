@@ -15,6 +15,8 @@
 
 namespace nearwire::control {
 
+inline constexpr char kEnrolmentsFolderName[] = "containers";
+
 struct Enrolment {
   std::string holder;   // what its runtime calls the container or the attachment
   std::string network;  // the CNI network that it is attached to, or empty
@@ -23,13 +25,14 @@ struct Enrolment {
   bool joined = false;                 // the agent has another one's path to the namespace
   std::vector<std::string> addresses;  // those of the VM's that came with it
   int reloader = 0;                    // a process that has taken its link, and is about to give it back
-  bool is_heir = false;  // of the container that owned the network, whose engine may yet remove the link
-  std::string own_name;  // what it asked its VM to be called. An operator's switch matches that too
+  bool is_heir = false;       // of the container that owned the network, whose engine may yet remove the link
+  std::string own_name;       // what it asked its VM to be called. An operator's switch matches that too
+  bool chose_tenant = false;  // so no network changes it
 
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
-                                                addresses, reloader, is_heir, own_name)
+                                                addresses, reloader, is_heir, own_name, chose_tenant)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 // The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
@@ -40,6 +43,8 @@ struct Choices {
   bool name = false;
   bool tenant = false;
   uint64_t incarnation = 0;  // that it had before a checkpoint
+  bool only_joins = false;   // it is not under Nearwire, and so makes no VM
+  std::string alias{};       // a name that it may have asked for
 };
 
 // Whether the VM's path still names the network namespace that was enrolled.
@@ -62,7 +67,8 @@ class Enrolments {
   std::optional<Enrolment> find_or_recall(const std::string& holder);
 
   // A name that is taken gets a number after it. Throws if an attachment's tenant is not that of its VM.
-  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm, Choices chosen = {});
+  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
+             const Choices& chosen = {});
   // The VM is removed with its last enrolment or address. The connections that other VMs still have to an
   // address are reset if it has gone from the namespace, or is the withdrawn CNI attachment's.
   // False if neither the files nor the agent know the holder.
@@ -89,6 +95,8 @@ class Enrolments {
                       const nlohmann::json& more = nlohmann::json::object()) const;
   // Removes the VM of a namespace that may live on, and resets nothing.
   void vacate(const Enrolment& enrolment) const;
+  // False if the namespace's VM has it already, or there is none.
+  bool set_tenant(uint64_t cookie, const std::string& tenant);
   void rename(uint64_t cookie, const VmSpec& vm);
   void end(const Enrolment& enrolment, bool loses_link = false) const;
   void erase_if(const std::function<bool(const Enrolment&)>& chosen);
@@ -97,6 +105,7 @@ class Enrolments {
   base::Descriptor lock_;
   std::vector<Enrolment> all_;
   bool has_recalled_namespace_ = false;
+  bool has_only_agent_ = false;  // the files cannot be changed, so the agent's copy takes their place
 };
 
 }  // namespace nearwire::control

@@ -20,6 +20,10 @@ std::string machines_tenant() {
   return "host-" + boot;
 }
 
+std::string tenant_of_its_own(const std::string& id) {
+  return machines_tenant() + "-" + id;
+}
+
 bool has_listener(const std::filesystem::path& socket_file) {
   const base::UnixAddress address(socket_file.native());
   const base::Descriptor caller(
@@ -30,6 +34,8 @@ bool has_listener(const std::filesystem::path& socket_file) {
 bool has_running_agent(const std::filesystem::path& state_folder) {
   // The supervisor holds a lock on the folder, but not on one that its worker has made anew.
   const base::Descriptor folder(open(state_folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!folder && errno == EACCES)
+    return access((state_folder / kSocketName).c_str(), F_OK) == 0 || errno != ENOENT;
   if (!folder) return errno != ENOENT;
   return flock(folder.get(), LOCK_SH | LOCK_NB) != 0 || has_listener(state_folder / kSocketName);
 }

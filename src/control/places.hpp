@@ -13,10 +13,12 @@ inline constexpr char kStoresFolder[] = "/run/nearwire/live";
 
 // The tenant of this machine's containers and services, unless they name one.
 std::string machines_tenant();
+// For a VM whose tenant is in doubt, and which so shares with nobody. `id` tells it from all others.
+std::string tenant_of_its_own(const std::string& id);
 
 bool has_listener(const std::filesystem::path& socket_file);
 
-// Also true if the caller may not open the folder, so that its next step reports the lack of permission.
+// A caller other than root sees only whether there is a socket. Its next step reports the lack of permission.
 bool has_running_agent(const std::filesystem::path& state_folder);
 
 // The state folders of the lab's hosts that have an agent, in order, if the lab $NEARWIRE_LAB is up.

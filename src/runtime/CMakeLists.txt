@@ -1,6 +1,6 @@
 # It is static, so that a Kubernetes node of any distribution can be given a copy.
-add_executable(nearwire-runc arguments.cpp builds.cpp bundle.cpp file_tree.cpp main.cpp moving.cpp pod.cpp process.cpp
-  profiles.cpp real_runtime.cpp ../agent/daemon/settings.cpp)
+add_executable(nearwire-runc arguments.cpp builds.cpp bundle.cpp file_tree.cpp image.cpp main.cpp moving.cpp pod.cpp
+  process.cpp profiles.cpp real_runtime.cpp ../agent/daemon/settings.cpp)
 target_link_libraries(nearwire-runc PRIVATE nearwire_front_common nearwire_static_client sodium)
 
 set(for_crun ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/nearwire-crun)

@@ -58,11 +58,12 @@ fs::path parts_for(const fs::path& images) {
   fs::path installed = fs::canonical(base::installed_part(front::kLibraryName).parent_path());
   if (!fs::exists(saved) || has_same_parts(saved, installed)) return installed;
   fs::path kept = fs::path(kOtherBuilds) / name_of_build(saved);
+  base::make_lockable_folder(kOtherBuilds);
   fs::create_directories(kept);
   fs::permissions(kept, static_cast<fs::perms>(0755));
   // A file that a container has mapped must never be replaced.
-  const base::Descriptor lock = base::open_file(kept, O_RDONLY);
-  base::check(flock(lock.get(), LOCK_EX), "cannot lock {}", kept.native());
+  const base::Descriptor lock = base::open_file(kOtherBuilds, O_RDONLY);
+  base::check(flock(lock.get(), LOCK_EX), "cannot lock {}", kOtherBuilds);
   for (const std::string_view name : kMapped) {
     if (!fs::exists(kept / name))
       base::replace_file(kept / name, {base::read_file(saved / name)}, mode_of(saved / name));

@@ -13,6 +13,7 @@
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "runtime/engines.hpp"
+#include "runtime/image.hpp"
 #include "runtime/process.hpp"
 #include "runtime/profiles.hpp"
 #include "sockets/namespaces.hpp"
@@ -57,27 +58,57 @@ bool has_option(const json& mount, const char* option) {
   return std::count(options.begin(), options.end(), option) > 0;
 }
 
-}  // namespace
-
-Bundle::Bundle(const fs::path& folder)
-    : file_(folder / "config.json"), config_(json::parse(base::read_file(file_))) {}
-
-std::string Bundle::annotation(const std::string& key) const {
-  return config_.value("annotations", json::object()).value(key, "");
-}
-
-std::optional<Pod> Bundle::pod() const {
-  return pod_of(config_.value("annotations", json::object()));
-}
-
-std::optional<bool> Bundle::wish() const {
-  std::string word = annotation(kEnabled);
-  if (word.empty()) word = variable_of(config_.at("process"), kEnabledVariable).value_or("");
+std::optional<bool> wish_in(std::string word) {
   if (word.empty()) return std::nullopt;
   std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
   if (word != "true" && word != "false")
     base::fail("{} is '{}', and should be true or false", kEnabled, word);
   return word == "true";
+}
+
+}  // namespace
+
+Bundle::Bundle(const fs::path& folder)
+    : file_(fs::canonical(folder) / "config.json"),
+      config_(json::parse(base::read_file(file_))),
+      doubted_(
+          images_annotations(config_.value("annotations", json::object()), file_.parent_path(), root())) {
+  // Only `adopt` can have written the id.
+  if (doubted_.value(kAdopted, "") != own_id()) return;
+  for (const char* key : {kAdopted, kDefaultName}) doubted_.erase(key);
+}
+
+// Podman's. Under another engine nothing is in doubt, and any word will do.
+std::string Bundle::own_id() const {
+  constexpr size_t kEnough = 32;
+  const fs::path folder = file_.parent_path();
+  return folder.filename() == "userdata" ? folder.parent_path().filename().native().substr(0, kEnough)
+                                         : "true";
+}
+
+json Bundle::annotations() const {
+  json trusted = config_.value("annotations", json::object());
+  for (const auto& [key, value] : doubted_.items()) trusted.erase(key);
+  return trusted;
+}
+
+bool Bundle::is_adopted() const {
+  return !annotation(kAdopted).empty() || !mounted_prefix().empty();
+}
+
+std::string Bundle::annotation(const std::string& key) const {
+  return annotations().value(key, "");
+}
+
+std::optional<Pod> Bundle::pod() const {
+  return pod_of(annotations());
+}
+
+std::optional<bool> Bundle::wish() const {
+  if (const std::optional<bool> annotated = wish_in(annotation(kEnabled))) return annotated;
+  // The operator may have said the same as the image.
+  if (!wish_in(doubted_.value(kEnabled, "")).value_or(true)) return false;
+  return wish_in(variable_of(config_.at("process"), kEnabledVariable).value_or(""));
 }
 
 // Some engines show it only at `create`.
@@ -101,12 +132,17 @@ std::string Bundle::name() const {
 // Pods have addresses that are unique in their cluster. Other containers have the same ones on every host.
 std::string Bundle::tenant() const {
   if (pod()) return "kubernetes";
+  // Its operator may have asked for that tenant too, or for none.
+  if (!doubted_.value(kTenant, "").empty()) return control::tenant_of_its_own(own_id());
   return annotation(kTenant).empty() ? control::machines_tenant() : annotation(kTenant);
 }
 
 control::Choices Bundle::choices() const {
   if (pod()) return {};
-  return {.name = !annotation(kName).empty(), .tenant = !annotation(kTenant).empty()};
+  return {.name = !annotation(kName).empty(),
+          .tenant = !annotation(kTenant).empty() || !doubted_.value(kTenant, "").empty(),
+          .only_joins = !is_adopted(),
+          .alias = doubted_.value(kName, "")};
 }
 
 fs::path Bundle::root() const {
@@ -187,7 +223,7 @@ json Bundle::under_nearwire(json process, const FileTree& files) const {
 
 void Bundle::adopt(const std::string& id) {
   config_["annotations"][kDefaultName] = default_name(id);
-  config_["annotations"][kAdopted] = "true";
+  config_["annotations"][kAdopted] = own_id();
   const bool runs_nothing = pod().value_or(Pod()).is_sandbox;
   if (const std::string prefix = free_prefix(); !prefix.empty() && mounted_prefix().empty() &&
                                                 !runs_nothing &&
@@ -199,10 +235,10 @@ void Bundle::adopt(const std::string& id) {
 }
 
 std::optional<control::VmSpec> Bundle::vm(int pid) const {
-  const bool is_adopted = !annotation(kAdopted).empty() || !mounted_prefix().empty();
   const std::optional<Pod> its_pod = pod();
   const bool is_sandbox = its_pod && its_pod->is_sandbox;
-  if (!is_adopted || (its_pod && its_pod->always_has_sandbox && !is_sandbox)) return std::nullopt;
+  if ((!is_adopted() && !choices().tenant) || (its_pod && its_pod->always_has_sandbox && !is_sandbox))
+    return std::nullopt;
   const json& namespaces = config_.at("linux").at("namespaces");
   const auto network = std::find_if(namespaces.begin(), namespaces.end(),
                                     [](const json& each) { return each.at("type") == "network"; });

@@ -28,6 +28,7 @@ class Bundle {
   [[nodiscard]] std::vector<std::string> adopt_command(const std::vector<std::string>& words, int pid) const;
 
   // The VM that an adopted container makes or joins, unless it has no address or no network of its own.
+  // Any other has one only if it names a tenant, which the CNI plugin's VM must get.
   [[nodiscard]] std::optional<control::VmSpec> vm(int pid) const;
   [[nodiscard]] control::Choices choices() const;
   // If the running container has hidden Nearwire's files, the LD_PRELOAD that it would have had without them.
@@ -46,6 +47,10 @@ class Bundle {
   [[nodiscard]] std::chrono::seconds longest_move() const;
 
  private:
+  // Without those that are in doubt.
+  [[nodiscard]] nlohmann::json annotations() const;
+  [[nodiscard]] std::string own_id() const;
+  [[nodiscard]] bool is_adopted() const;
   [[nodiscard]] std::string annotation(const std::string& key) const;
   [[nodiscard]] std::optional<Pod> pod() const;
   [[nodiscard]] std::string default_name(const std::string& id) const;
@@ -64,6 +69,7 @@ class Bundle {
 
   std::filesystem::path file_;
   nlohmann::json config_;
+  nlohmann::json doubted_;  // the annotations that its image may have given it
 };
 
 }  // namespace nearwire::runtime

@@ -48,7 +48,8 @@ bool may_keep_containers_out() {
 
 // An agent that has refused its file goes on with the settings that it had.
 bool adopts_by_default() try {
-  return agent::settings_on_disk(state_folder()).containers_by_default;
+  return !agent::has_saved_opt_out(state_folder()) &&
+         agent::settings_on_disk(state_folder()).containers_by_default;
 } catch (const std::runtime_error&) {
   if (!control::has_running_agent(state_folder()) || may_keep_containers_out()) throw;
   return control::Client::if_running(state_folder()).call("settings").at("containers_by_default");

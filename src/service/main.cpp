@@ -162,6 +162,7 @@ void register_host() {
       "host", kHostsNetwork, sockets::addresses_of_netns(sockets::open_netns(kHostsNetwork).get()),
       control::machines_tenant()};
   request["keeps_tenant"] = true;
+  request["automatic"] = true;
   control::Client(control::kMachineStateFolder, kPatience).call("add", request);
 }
 

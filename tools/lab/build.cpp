@@ -73,6 +73,8 @@ void demolish(const Site& site) {
 }
 
 Lock lock_folder(const Site& site) {
+  std::error_code absent;
+  permissions(site.folder(), static_cast<std::filesystem::perms>(0711), absent);  // or any user could lock it
   return lock_file(base::open_file(site.folder(), O_RDONLY | O_DIRECTORY));
 }
 

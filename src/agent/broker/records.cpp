@@ -13,6 +13,10 @@ std::string RecordTable::key_of(List list, const VmRecord& record) {
   return (list == List::kVms ? "vms/" : "unseen_deaths/") + record.spec.name;
 }
 
+std::string RecordTable::key_of_order(uint64_t netns_cookie) {
+  return fmt::format("orders/{}", netns_cookie);
+}
+
 Records RecordTable::read(const base::Table::Rows& rows) {
   json document = json::object();
   for (const auto& [key, text] : rows) {
@@ -32,12 +36,13 @@ Records RecordTable::read(const base::Table::Rows& rows) {
 void RecordTable::replace(const Records& records) {
   base::Table::Rows rows;
   json rest = records;
-  for (const char* list : {"vms", "released", "unseen_deaths"}) rest.erase(list);
+  for (const char* list : {"vms", "released", "unseen_deaths", "orders"}) rest.erase(list);
   for (const auto& [field, value] : rest.items()) rows[field] = value.dump();
   for (const VmRecord& vm : records.vms) rows[key_of(List::kVms, vm)] = json(vm).dump();
   for (const VmRecord& vm : records.released) rows[key_of(List::kReleased, vm)] = json(vm).dump();
   for (const UnseenDeath& dead : records.unseen_deaths)
     rows[key_of(List::kUnseenDeaths, dead.vm)] = json(dead).dump();
+  for (const Order& order : records.orders) rows[key_of_order(order.netns_cookie)] = json(order).dump();
   table_.replace(std::move(rows));
 }
 

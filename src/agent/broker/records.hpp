@@ -33,6 +33,22 @@ struct UnseenDeath {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnseenDeath, vm, found_ms)
 
+// See Orders.
+struct Order {
+  uint64_t netns_cookie = 0;
+  std::string netns;  // its latest path
+  std::string name;
+  bool has_tenant = false;
+  std::string tenant;
+  std::vector<std::string> holders{};  // of its enrolments, if it is a container
+  // How the container differs from what its runtimes say.
+  std::vector<std::string> added{};
+  std::vector<std::string> dropped{};
+  int pid = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, netns_cookie, netns, name, has_tenant, tenant, holders,
+                                                added, dropped, pid)
+
 // Changes made by command, on top of the configuration.
 struct Adjustments {
   Policy policy;
@@ -53,9 +69,12 @@ struct Records {
   // The enrolments of each container that was removed by command. Its files no longer register it.
   std::vector<control::Enrolment> removed_containers{};
   std::vector<uint32_t> home_cores{};  // which a new worker keeps off while it starts
+  std::vector<Order> orders{};
+  bool has_orders = false;  // release 0.4.0 keeps none
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
-                                                crashed_namespaces, removed_containers, home_cores)
+                                                crashed_namespaces, removed_containers, home_cores, orders,
+                                                has_orders)
 
 class RecordTable {
  public:
@@ -65,6 +84,7 @@ class RecordTable {
   explicit RecordTable(std::filesystem::path file) : table_(std::move(file)) {}
 
   static std::string key_of(List list, const VmRecord& record);
+  static std::string key_of_order(uint64_t netns_cookie);
 
   // Leaves out any row that is damaged.
   static Records read(const base::Table::Rows& rows);

@@ -38,6 +38,14 @@ Vm* Registry::find(VmId id) const {
   return found == vms_.end() ? nullptr : found->second.get();
 }
 
+const Vm* Registry::in_namespace(uint64_t netns_cookie) const {
+  for (const auto& [id, vm] : vms_) {
+    if (vm->netns_cookie == netns_cookie && (life::is_registered(vm->state) || vm->state == State::kReleased))
+      return vm.get();
+  }
+  return nullptr;
+}
+
 std::vector<VmRecord> Registry::records() const {
   std::vector<VmRecord> records;
   records.reserve(members_.size());

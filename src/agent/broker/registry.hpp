@@ -76,6 +76,8 @@ class Registry {
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] Vm& vm(const std::string& name) const;
   [[nodiscard]] Vm* find(VmId id) const;
+  // The VM that is registered there, or that a leave has released. Null if there is none.
+  [[nodiscard]] const Vm* in_namespace(uint64_t netns_cookie) const;
   [[nodiscard]] std::vector<VmRecord> records() const;
   [[nodiscard]] std::vector<VmRecord> released() const;
 

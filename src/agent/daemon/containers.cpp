@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/log.hpp"
+#include "control/places.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
@@ -87,6 +88,17 @@ void Containers::note_removal(const std::string& name) {
   std::ranges::copy(found->second->enrolments, std::back_inserter(removed_));
 }
 
+void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie,
+                       Registry::Entrance entrance) try {
+  make_way_for(container);
+  registry_.admit(container, entrance);
+} catch (const std::exception&) {
+  const Vm* const old = registry_.in_namespace(netns_cookie);
+  if (old != nullptr && old->is_here() && !old->enrolments.empty() && old->spec.tenant != container.tenant)
+    registry_.remove(std::string(old->spec.name));
+  throw;
+}
+
 std::vector<Enrolment> Containers::forget_removal(uint64_t netns_cookie) {
   const auto is_its = [&](const Enrolment& each) { return each.netns_cookie == netns_cookie; };
   std::vector<Enrolment> enrolments;
@@ -105,6 +117,41 @@ void Containers::remove_deleted(const Files& files) {
         !vm.enrolments.empty() && std::ranges::none_of(vm.enrolments, is_enrolled))
       registry_.remove(vm.spec.name);
   }
+  for (const Enrolment& deleted : files.tombstones) {
+    orders_.end_with_containers(deleted.netns_cookie, files.enrolments);
+    if (std::ranges::count(files.enrolments, deleted.netns_cookie, &Enrolment::netns_cookie) == 0)
+      forget_removal(deleted.netns_cookie);
+  }
+}
+
+// The files may give a VM another tenant or name than the agent has heard of. If they are the newer, this
+// removes the VM, and they register it again.
+void Containers::catch_up_identity(const std::vector<Enrolment>& enrolments) {
+  const Enrolment& filed = enrolments.at(0);
+  const Vm* const vm = registry_.in_namespace(filed.netns_cookie);
+  if (vm == nullptr || !vm->is_here() || (vm->enrolments.empty() && vm->spec.name != filed.vm.name) ||
+      orders_.with_tenant(filed.netns_cookie) != nullptr)
+    return;
+  const auto is_runtimes = [](const Enrolment& each) { return each.network.empty(); };
+  const auto is_known = [&](const Enrolment& each) {
+    return std::ranges::any_of(vm->enrolments, [&](const Enrolment& known) {
+      return known.holder == each.holder && known.network == each.network;
+    });
+  };
+  const bool has_started =
+      std::ranges::any_of(enrolments, is_runtimes) && std::ranges::none_of(vm->enrolments, is_runtimes);
+  const bool is_bare = vm->enrolments.empty();  // it was added by hand, with no tenant
+  const bool differs = filed.vm.tenant != vm->spec.tenant ||
+                       (has_started && !is_bare && filed.vm.name != vm->enrolments[0].vm.name);
+  if (!differs || std::ranges::all_of(enrolments, is_known)) return;
+  control::VmSpec spec = vm->spec;
+  if (without(spec.addresses, present_in(*vm)) == spec.addresses)
+    return registry_.remove(spec.name, fleet::Exit::kEnded);
+  if (has_started || is_bare) return registry_.remove(spec.name);
+  log::warning("tenant_in_doubt",
+               {{"name", spec.name}, {"tenants", nlohmann::json::array({spec.tenant, filed.vm.tenant})}});
+  spec.tenant = control::tenant_of_its_own(std::to_string(filed.netns_cookie));
+  admit(spec, filed.netns_cookie);
 }
 
 void Containers::catch_up(const Files& files) {
@@ -117,6 +164,15 @@ void Containers::catch_up(const Files& files) {
   for (const VmRecord& left : registry_.released()) {
     if (!by_namespace.contains(left.netns_cookie) && is_still_attached(left))
       by_namespace[left.netns_cookie] = left.enrolments;
+  }
+  with_chosen_tenant_.clear();
+  for (const auto& [cookie, enrolments] : by_namespace) {
+    if (std::ranges::any_of(enrolments, &Enrolment::chose_tenant)) with_chosen_tenant_.insert(cookie);
+    try {
+      catch_up_identity(enrolments);
+    } catch (const std::exception& error) {
+      log::warning("container_skipped", {{"name", enrolments[0].vm.name}, {"error", error.what()}});
+    }
   }
   const std::vector<VmRecord> present = registry_.records();
   for (const Enrolment& each : removed_) {
@@ -152,11 +208,12 @@ void Containers::catch_up(const Files& files) {
 void Containers::catch_up(const std::string& name, const std::vector<Enrolment>& enrolments) {
   control::VmSpec enrolled = enrolments.empty() ? control::VmSpec() : enrolments[0].vm;
   enrolled.name = name;
-  if (!registry_.members().contains(name)) {
-    if (!enrolments.empty()) enrolled.addresses = still_held(enrolments);
+  const bool is_new = !registry_.members().contains(name);
+  if (is_new && !enrolments.empty()) enrolled.addresses = still_held(enrolments);
+  if (!enrolled.addresses.empty()) orders_.amend(enrolled, enrolments[0].netns_cookie, enrolments);
+  if (is_new) {
     if (enrolled.addresses.empty()) return;
-    make_way_for(enrolled);
-    registry_.admit(enrolled, Registry::Entrance::kAdded);
+    admit(enrolled, enrolments[0].netns_cookie);
   } else if (const Vm& vm = registry_.vm(name); !vm.is_away()) {
     control::VmSpec spec = vm.spec;
     const Addresses lost = without(without(spec.addresses, enrolled.addresses), present_in(vm));

@@ -3,14 +3,16 @@
 #pragma once
 
 #include "agent/broker/registry.hpp"
+#include "agent/daemon/orders.hpp"
 
 namespace nearwire::agent {
 
 class Containers {
  public:
   // `removed` is Records::removed_containers.
-  Containers(asio::io_context& loop, Registry& registry, std::vector<control::Enrolment>& removed)
-      : registry_(registry), removed_(removed), looks_(loop) {}
+  Containers(asio::io_context& loop, Registry& registry, Orders& orders,
+             std::vector<control::Enrolment>& removed)
+      : registry_(registry), orders_(orders), removed_(removed), looks_(loop) {}
 
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
@@ -24,6 +26,9 @@ class Containers {
 
   // Before a command removes the VM, which may be a container that runs on elsewhere.
   void note_removal(const std::string& name);
+  [[nodiscard]] bool is_removed(uint64_t netns_cookie) const {
+    return std::ranges::count(removed_, netns_cookie, &control::Enrolment::netns_cookie) > 0;
+  }
   // Lets the container's files count again. Returns the enrolments that it had at its removal, if any.
   std::vector<control::Enrolment> forget_removal(uint64_t netns_cookie);
 
@@ -33,6 +38,13 @@ class Containers {
   };
   // Takes in the state folder's files, as a worker starts or a leave is undone.
   void catch_up(const Files& files);
+  // By those files. Such a container has no VM while it has no network.
+  [[nodiscard]] bool has_chosen_tenant(uint64_t netns_cookie) const {
+    return with_chosen_tenant_.contains(netns_cookie);
+  }
+  // A container that is refused a new tenant does not stay in the old one.
+  void admit(const control::VmSpec& container, uint64_t netns_cookie,
+             Registry::Entrance entrance = Registry::Entrance::kAdded);
   // Takes the addresses of `newcomer` from any container that has lost them.
   void make_way_for(const control::VmSpec& newcomer);
   // Ends the addresses that have gone since their network's owner did. Call it a few times a second.
@@ -40,6 +52,7 @@ class Containers {
 
  private:
   void remove_deleted(const Files& files);
+  void catch_up_identity(const std::vector<control::Enrolment>& enrolments);
   void catch_up(const std::string& name, const std::vector<control::Enrolment>& enrolments);
   // By VM: what the containers that are registered with one of the newcomer's addresses no longer have.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> stale_addresses_for(
@@ -47,6 +60,8 @@ class Containers {
   void end_addresses(const std::string& name, const std::vector<std::string>& lost);
 
   Registry& registry_;
+  Orders& orders_;
+  std::set<uint64_t> with_chosen_tenant_;  // cookies
   std::vector<control::Enrolment>& removed_;
   Errands looks_;  // listing addresses waits for a lock of the whole machine's
   size_t looks_under_way_ = 0;

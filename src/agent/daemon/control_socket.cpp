@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
 #include "control/places.hpp"
@@ -18,8 +19,8 @@ base::Descriptor listen_at(const std::filesystem::path& path) {
       base::check(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
   // The name takes its permissions from the socket.
   base::check(fchmod(listener.get(), S_IRWXU), "cannot keep {} for root", path.native());
-  create_directories(path.parent_path());
-  unlink(path.c_str());
+  base::make_lockable_folder(path.parent_path());
+  if (unlink(path.c_str()) != 0 && errno == EROFS) base::fail_errno("cannot listen at {}", path.native());
   base::check(bind(listener.get(), address.get(), address.size()), "cannot listen at {}", path.native());
   base::check(listen(listener.get(), SOMAXCONN), "cannot listen at {}", path.native());
   return listener;

@@ -30,11 +30,13 @@ base::Descriptor subscribe_to_addresses() {
 
 // The folder's own events come too early: `ip netns add` makes the file first, and mounts on it afterwards.
 Discovery::Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder,
-                     std::string tenant, std::set<uint64_t>& crashed)
+                     std::string tenant, std::set<uint64_t>& crashed,
+                     std::function<bool(uint64_t)> is_spoken_for)
     : registry_(registry),
       folder_(std::move(folder)),
       tenant_(std::move(tenant)),
       crashed_(crashed),
+      is_spoken_for_(std::move(is_spoken_for)),
       mounts_(loop, base::open_file("/proc/self/mountinfo", O_RDONLY).release()) {
   await_mounts();
   reconcile();
@@ -86,9 +88,10 @@ void Discovery::reconcile() {
 void Discovery::follow(const std::string& name) try {
   const Netns netns(folder_ / name);
   base::Descriptor events = base::in_netns(netns.descriptor.get(), subscribe_to_addresses);
-  const bool is_known = std::ranges::any_of(registry_.members(), [&](const auto& member) {
-    return member.first == name || member.second->netns_cookie == netns.cookie;
-  });
+  const bool is_known =
+      is_spoken_for_(netns.cookie) || std::ranges::any_of(registry_.members(), [&](const auto& member) {
+        return member.first == name || member.second->netns_cookie == netns.cookie;
+      });
   const control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()),
                              tenant_};
   const bool runs_elsewhere = !is_known && crashed_.contains(netns.cookie) && registry_.has_owner(spec);

@@ -145,6 +145,13 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   meter_.follow_registry();
   apply_adjustments();
   if (!records_.adjustments.has_left) find_vms();
+  base::try_without_stalling([invocation = briefing.invocation, settings = settings_] {
+    try {
+      save_opt_out(invocation, settings);
+    } catch (const std::system_error& error) {
+      log::warning("opt_out_not_saved", {{"error", error.what()}});
+    }
+  });
 }
 
 void Host::find_vms() {
@@ -154,7 +161,11 @@ void Host::find_vms() {
   admit_waiting_containers();
   if (settings_.discovery_enabled && !discovery_)
     discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant,
-                       records_.crashed_namespaces);
+                       records_.crashed_namespaces, [this](uint64_t cookie) {
+                         const Order* const order = orders_.with_tenant(cookie);
+                         if (order != nullptr) return order->tenant != settings_.discovery_tenant;
+                         return containers_.is_removed(cookie) || containers_.has_chosen_tenant(cookie);
+                       });
 }
 
 void Host::leave(bool on) {
@@ -334,6 +345,76 @@ void Host::begin(const json& request, const Server::Reply& reply) {
   request.value("fresh", false) ? meter_.catch_up(answer) : answer();
 }
 
+// A runtime, the CNI plugin and a service's drop-in register by themselves, and yield to the operator.
+json Host::add(const json& request, Registry::Entrance entrance) {
+  const bool is_containers = request.contains("container");
+  const bool is_automatic = is_containers || request.value("automatic", false);
+  auto enrolments = request.value("enrolments", std::vector<control::Enrolment>());
+  // Only a new container or attachment registers a VM that the operator has removed.
+  if (request.value("withdraws", false) && containers_.is_removed(request.at("container")))
+    return {{"incarnation", 0}};
+  if (is_containers) containers_.forget_removal(request["container"]);
+  // A container's file registers it when the leave is undone.
+  if (records_.adjustments.has_left && is_automatic && !registry_.members().contains(request.at("name")))
+    return {{"incarnation", 0}};
+  check_namespace(request);
+  check_range<int>(request, "pid");
+  check_range<uint64_t>(request, "incarnation");
+  auto spec = request.get<control::VmSpec>();
+  const uint64_t cookie = Netns(spec.netns).cookie;
+  const Vm* const earlier = registry_.in_namespace(cookie);
+  const bool keeps_tenant = request.value("keeps_tenant", !request.contains("tenant"));
+  if (keeps_tenant) {
+    const Order* const order = orders_.with_tenant(cookie);
+    const auto removed =
+        std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
+    if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
+    if (order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name))
+      spec.tenant = order->tenant;
+    if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
+  }
+  if (is_containers) {
+    orders_.amend(spec, cookie, enrolments);
+  } else if (earlier != nullptr) {
+    enrolments = earlier->enrolments;
+  }
+  if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
+  checkpoints_.note_registration(spec, request);
+  if (is_containers) {
+    containers_.admit(spec, cookie, entrance);
+  } else {
+    containers_.make_way_for(spec);
+    registry_.admit(spec, entrance);
+  }
+  if (auto at_removal = containers_.forget_removal(cookie); enrolments.empty())
+    enrolments = std::move(at_removal);
+  if (!enrolments.empty()) registry_.note_enrolments(spec.name, std::move(enrolments));
+  const Vm& added = registry_.vm(spec.name);
+  if (!is_automatic) orders_.note(added.record(), !keeps_tenant);
+  save_own_records();
+  return {{"incarnation", added.spec.incarnation}, {"departed", added.is_away()}};
+}
+
+void Host::remove(const json& request) {
+  using enum fleet::Exit;
+  const std::string name = request.at("name");
+  const fleet::Exit exit = request.value("disconnected", false) ? kDisconnected
+                           : request.value("ended", false)      ? kEnded
+                           : request.value("crashed", false)    ? kCrashed
+                                                                : kStopped;
+  if (request.value("as_holder", false) && containers_.has_outlived_holder(name)) return;
+  if (!request.contains("container")) {
+    containers_.note_removal(name);
+  } else if (request.value("enrolments", json::array()).empty()) {
+    containers_.forget_removal(request["container"]);
+    if (exit != kDisconnected) orders_.end_with_containers(request["container"], {});
+  }
+  if (discovery_) discovery_->note_removal(name);
+  if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name);
+  save_own_records();
+  registry_.remove(name, exit);
+}
+
 json Host::obey(const std::string& command, const json& request) {
   const auto name = [&] { return request.at("name").get<std::string>(); };
   if (command == "settings") return settings_;
@@ -349,50 +430,14 @@ json Host::obey(const std::string& command, const json& request) {
     if (command == "arrive" && request.value("netns", "").empty()) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
     }
-    const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
-    if (request.contains("container")) containers_.forget_removal(request["container"]);
-    // Its file registers it when the leave is undone.
-    if (records_.adjustments.has_left && request.contains("container") &&
-        !registry_.members().contains(name()))
-      return {{"incarnation", 0}};
-    check_namespace(request);
-    check_range<int>(request, "pid");
-    check_range<uint64_t>(request, "incarnation");
-    auto spec = request.get<control::VmSpec>();
-    if (request.value("keeps_tenant", !request.contains("tenant"))) {
-      const uint64_t cookie = Netns(spec.netns).cookie;
-      for (const auto& [other, member] : registry_.members()) {
-        if (member->netns_cookie == cookie) spec.tenant = member->spec.tenant;
-      }
-    }
-    if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
-    checkpoints_.note_registration(spec, request);
-    containers_.make_way_for(spec);
-    const uint64_t incarnation = registry_.admit(spec, entrance);
-    if (auto earlier = containers_.forget_removal(registry_.vm(spec.name).netns_cookie); !earlier.empty())
-      registry_.note_enrolments(spec.name, std::move(earlier));
-    save_own_records();
-    if (request.contains("enrolments")) registry_.note_enrolments(spec.name, request["enrolments"]);
-    return {{"incarnation", incarnation}, {"departed", registry_.vm(spec.name).is_away()}};
+    return add(request, command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived);
   }
   if (command == "note_enrolments")
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
   if (command == "recall_holders") return containers_.holders_on(request.at("network"));
   if (command == "recall_enrolments")
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
-  if (command == "remove") {
-    if (request.value("as_holder", false) && containers_.has_outlived_holder(name())) return json::object();
-    if (!request.contains("container")) containers_.note_removal(name());
-    using enum fleet::Exit;
-    if (discovery_) discovery_->note_removal(name());
-    if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
-    save_own_records();
-    registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
-                             : request.value("ended", false)      ? kEnded
-                             : request.value("crashed", false)    ? kCrashed
-                                                                  : kStopped);
-    return json::object();
-  }
+  if (command == "remove") return remove(request), json::object();
   if (command == "leave") {
     leave(request.value("on", true));
   } else if (command == "drain" || command == "undrain") {

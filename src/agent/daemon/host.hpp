@@ -71,6 +71,8 @@ class Host {
   void report(std::function<std::string()> job, Server::Reply reply);
   void save_own_records();
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
+  nlohmann::json add(const nlohmann::json& request, Registry::Entrance entrance);
+  void remove(const nlohmann::json& request);
   void find_vms();
   void leave(bool on);
   void switch_to_tcp(const nlohmann::json& request);
@@ -94,7 +96,8 @@ class Host {
   Local local_;
   Broker broker_;
   Registry& registry_ = broker_.registry;
-  Containers containers_{loop_, registry_, records_.removed_containers};
+  Orders orders_{store_.records(), registry_, records_};
+  Containers containers_{loop_, registry_, orders_, records_.removed_containers};
   Checkpoints checkpoints_{loop_, registry_, crashes_, state_folder_};
   qemu::Machines machines_{{rota_, registry_, crashes_, totals_, link_.to_broker(), store_.folder()}};
   TrafficMeter meter_;

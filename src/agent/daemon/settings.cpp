@@ -1,5 +1,6 @@
 #include "agent/daemon/settings.hpp"
 
+#include <fcntl.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -236,6 +237,12 @@ void apply_override(Settings& settings, const std::string& assignment) try {
   base::fail("{}: {}", assignment, error.what());
 }
 
+std::filesystem::path opt_out_file(const std::filesystem::path& state_folder) {
+  std::string name = (state_folder / "").lexically_normal().parent_path();
+  std::ranges::replace(name, '/', '%');
+  return std::filesystem::path("/var/lib/nearwire/opted-out") / name;
+}
+
 }  // namespace
 
 uint64_t parse_size(const std::string& text) {
@@ -296,6 +303,22 @@ Invocation invocation_on_disk(const std::filesystem::path& state_folder) {
 
 Settings settings_on_disk(const std::filesystem::path& state_folder) {
   return load_settings(invocation_on_disk(state_folder));
+}
+
+void save_opt_out(const Invocation& invocation, const Settings& settings) {
+  const std::filesystem::path file = opt_out_file(invocation.state_folder);
+  if (std::error_code absent;
+      settings.containers_by_default || (invocation.config_file.empty() && invocation.overrides.empty()))
+    return void(remove(file, absent));
+  if (exists(file)) return;
+  create_directories(file.parent_path());
+  fsync(base::open_file(file, O_WRONLY | O_CREAT).get());
+  fsync(base::open_file(file.parent_path(), O_RDONLY).get());
+}
+
+bool has_saved_opt_out(const std::filesystem::path& state_folder) {
+  std::error_code absent;
+  return !exists(state_folder / kInvocationFileName) && exists(opt_out_file(state_folder), absent);
 }
 
 }  // namespace nearwire::agent

@@ -58,6 +58,12 @@ Settings load_settings(const Invocation& invocation);
 Invocation invocation_on_disk(const std::filesystem::path& state_folder);
 Settings settings_on_disk(const std::filesystem::path& state_folder);
 
+// A reboot takes the invocation away, and containers may start before the agent. So a file outside /run says
+// that the last agent's arguments had turned `containers.by_default` off.
+void save_opt_out(const Invocation& invocation, const Settings& settings);
+// False once an agent has published its invocation.
+bool has_saved_opt_out(const std::filesystem::path& state_folder);
+
 // Reads sizes such as 4096, 512Mi or "1.5 GiB". Throws on anything else.
 uint64_t parse_size(const std::string& text);
 

@@ -71,6 +71,7 @@ bool is_disowned(const fs::path& store) {
 // The lock keeps other agents from tidying it away.
 base::Descriptor open_store(const fs::path& store, bool has_new_supervisor) {
   if (has_new_supervisor && is_disowned(store)) remove_all(store);
+  base::make_lockable_folder(store);
   create_directories(store / kNotesName);
   permissions(store, fs::perms::owner_all);
   base::Descriptor folder = base::open_file(store, O_RDONLY | O_DIRECTORY);
@@ -275,6 +276,10 @@ void Store::publish() {
   export_changes();
   disk_.add([state = state_folder_, store = folder_, files = published_, has_failed = is_unpublished_] {
     try {
+      // Release 0.4.0 has left them open to all.
+      for (const fs::path& folder : {state, state / control::kEnrolmentsFolderName}) {
+        if (exists(folder)) base::make_lockable_folder(folder);
+      }
       link(state / kLinkName, store);
       link(store / kBackLinkName, absolute(state / kLinkName));
       for (const auto& [name, text] : files) base::replace_file(state / name, text);

@@ -42,7 +42,7 @@ constexpr auto kPauseAfterFailedStart = 200ms;
 constexpr int kNiceness = -10;
 
 base::Descriptor lock_folder(const std::filesystem::path& path) {
-  create_directories(path);
+  base::make_lockable_folder(path);
   base::Descriptor folder = base::open_file(path, O_RDONLY | O_DIRECTORY);
   // An agent that has just been killed may hold the lock a moment longer.
   for (int tries = 0; flock(folder.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {

@@ -35,6 +35,7 @@ spec:
           securityContext:
             privileged: true
           volumeMounts:
+            - {name: state, mountPath: /run/nearwire}
             - {name: bpf, mountPath: /sys/fs/bpf}
         {{- end }}
         {{- if .Values.node.configureContainerd }}
@@ -80,6 +81,8 @@ spec:
             privileged: true
           volumeMounts:
             - {name: state, mountPath: /run/nearwire}
+            # After a reboot, pods start before the agent, and must still find containers.by_default.
+            - {name: lasting, mountPath: /var/lib/nearwire}
             - {name: key, mountPath: /etc/nearwire/fleet, readOnly: true}
             # The agent keeps a pod's rings well under the pod's memory limit.
             - {name: cgroups, mountPath: /sys/fs/cgroup, readOnly: true}
@@ -97,6 +100,8 @@ spec:
           hostPath: {path: {{ .Values.node.folder | quote }}, type: DirectoryOrCreate}
         - name: state
           hostPath: {path: /run/nearwire, type: DirectoryOrCreate}
+        - name: lasting
+          hostPath: {path: /var/lib/nearwire, type: DirectoryOrCreate}
         - name: namespaces
           hostPath: {path: /run/netns, type: DirectoryOrCreate}
         - name: cgroups

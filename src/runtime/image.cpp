@@ -1,0 +1,96 @@
+#include "runtime/image.hpp"
+
+#include <cstdlib>
+#include <fstream>
+#include <regex>
+#include <set>
+
+#include "base/files.hpp"
+
+namespace nearwire::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using Pairs = std::set<std::pair<std::string, std::string>>;
+
+// A bundle is STORE/DRIVER-containers/ID/userdata, and an image is STORE/DRIVER-images/ID.
+constexpr std::string_view kContainers = "-containers";
+
+// Empty if the container has no image, or is not Podman's.
+std::string image_of(const fs::path& container) {
+  for (const char* name : {"containers.json", "volatile-containers.json"}) {
+    const fs::path list = container.parent_path() / name;
+    if (!exists(list)) continue;
+    for (const json& each : json::parse(base::read_file(list))) {
+      if (each.at("id") == container.filename().native()) return each.value("image", "");
+    }
+  }
+  return "";
+}
+
+// A transient container has its bundle outside the store, and an image may be in an additional one.
+std::vector<fs::path> possible_stores(const fs::path& of_bundle, fs::path root) {
+  std::vector stores{of_bundle};
+  for (; root.has_relative_path(); root = root.parent_path()) {
+    if (root.parent_path().has_relative_path()) stores.push_back(root.parent_path());
+  }
+  const std::regex quoted_path(R"(["'](/[^"']*)["'])");
+  const char* const chosen = secure_getenv("CONTAINERS_STORAGE_CONF");
+  for (const char* settings : {chosen != nullptr ? chosen : "", "/etc/containers/storage.conf",
+                               "/usr/share/containers/storage.conf"}) {
+    std::ifstream lines(settings);
+    for (std::string line; std::getline(lines, line);) {
+      line = line.substr(0, line.find('#'));
+      for (std::sregex_iterator each(line.begin(), line.end(), quoted_path), end; each != end; ++each)
+        stores.emplace_back(each->str(1));
+    }
+  }
+  return stores;
+}
+
+// Podman's parser merges repeated keys and ignores their case, so a pair counts wherever it stands.
+void add_pairs(const fs::path& manifest, Pairs& pairs) {
+  std::string key;
+  std::ignore = json::parse(base::read_file(manifest), [&](int, json::parse_event_t event, json& part) {
+    if (event == json::parse_event_t::key) key = part;
+    if (event == json::parse_event_t::value)
+      pairs.emplace(key, part.is_string() ? part.get<std::string>() : "");
+    return true;
+  });
+}
+
+// An image keeps each manifest that it was pulled with, under a name in base 64.
+Pairs pairs_of(const fs::path& image) {
+  Pairs pairs;
+  add_pairs(image / "manifest", pairs);
+  for (const fs::path& file : fs::directory_iterator(image)) {
+    if (file.filename().native().starts_with("=bWFuaWZlc3Qt")) add_pairs(file, pairs);  // "manifest-"
+  }
+  return pairs;
+}
+
+}  // namespace
+
+json images_annotations(const json& annotations, const fs::path& bundle, const fs::path& root) try {
+  const fs::path list = bundle.parent_path().parent_path();
+  std::string driver = list.filename();
+  const std::string image = driver.ends_with(kContainers) ? image_of(bundle.parent_path()) : "";
+  if (image.empty()) return json::object();
+  driver.resize(driver.size() - kContainers.size());
+  Pairs pairs;
+  for (const fs::path& store : possible_stores(list.parent_path(), root)) {
+    const fs::path folder = store / (driver + "-images") / image;
+    if (std::error_code absent; exists(folder, absent)) pairs.merge(pairs_of(folder));
+  }
+  if (pairs.empty()) return annotations;
+  json found = json::object();
+  for (const auto& [key, value] : annotations.items()) {
+    if (pairs.contains({key, value})) found[key] = value;
+  }
+  return found;
+} catch (const std::exception&) {
+  return annotations;
+}
+
+}  // namespace nearwire::runtime
