@@ -27,15 +27,16 @@ while True:
 # One line of input pauses the calls, and the next resumes them.
 CALLS = """
 import os, socket, sys, threading, time
-def call(turn):
+def call(turn, server):
     while not time.sleep(0.001):
-        with turn, socket.create_connection((sys.argv[1], 7000)) as peer:
+        with turn, socket.create_connection((server, 7000)) as peer:
             peer.sendall(b"hello")
             peer.shutdown(socket.SHUT_WR)
             os.write(1, b"answer %a\\n" % peer.makefile("rb").read())
+threading.excepthook = lambda failure: os.write(1, b"answer failed: %a\\n" % failure.exc_value)
 turns = [threading.Lock() for _ in range(8)]
-for turn in turns:
-    threading.Thread(target=call, args=(turn,)).start()
+for turn, server in zip(turns, sys.argv[1:]):
+    threading.Thread(target=call, args=(turn, server)).start()
 while True:
     input(), [turn.acquire() for turn in turns], os.write(1, b"paused\\n")
     input(), [turn.release() for turn in turns]
@@ -48,7 +49,11 @@ def case(rig):
     manifest.write_text("".join(f"{path}\n" for path in (rig.folder / "usr").rglob("*") if path.is_file()))
     web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
     db.python(command, INETD).said("listening", 10, "the server")
-    client = web.python(None, CALLS, db.address)
+    # Each call leaves a port in TIME-WAIT for 60 s, and there are 28,232 for each of the server's addresses.
+    servers = [f"10.77.0.{20 + index}" for index in range(8)]
+    for server in servers:
+        db.ip("address", "add", f"{server}/24", "dev", "eth0")
+    client = web.python(None, CALLS, *servers)
     client.said("answer", 10, "the client")
 
     def wrong():
