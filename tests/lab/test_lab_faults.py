@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, wait_until
+from harness import PYTHON, kill_listed, wait_until
 from lab_helpers import (Channel, channel_inodes, in_background, is_frozen, listing, pings, refusal,
                          serve_echo, start_subject)
 
@@ -137,8 +137,7 @@ def test_a_migration_whose_worker_is_killed_is_rolled_back(lab):
 def test_the_next_command_rolls_back_if_the_whole_hypervisor_is_killed(lab, command):
     serve_echo(lab, "vm0")
     move = start_blackout(lab, 600_000)
-    for process in hypervisors(lab):
-        os.kill(process, signal.SIGKILL)
+    kill_listed(hypervisors(lab))
     assert move.wait(30) == 1
     lab.cli("lab", *command)
     assert_settles_on(lab, "host0")

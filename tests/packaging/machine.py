@@ -6,7 +6,7 @@ import secrets
 import signal
 from pathlib import Path
 
-from harness import PYTHON, Process, wait_until
+from harness import PYTHON, Process, kill_listed, wait_until
 from real_host import run
 
 NETWORK = """
@@ -55,8 +55,7 @@ class Machine:
         # The shutdown would wait for these programs, whose parents are outside.
         for visitor in self._visitors:
             if visitor.poll() is None:
-                for child in Path(f"/proc/{visitor.pid}/task/{visitor.pid}/children").read_text().split():
-                    os.kill(int(child), signal.SIGKILL)
+                kill_listed(Path(f"/proc/{visitor.pid}/task/{visitor.pid}/children").read_text().split())
             visitor.wait()
         self.container.send_signal(signal.SIGTERM)
         try:

@@ -30,6 +30,13 @@ def wait_until(condition, what, timeout=30):
     return result
 
 
+def kill_listed(processes):
+    """Any of them may have ended since it was listed."""
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(process), signal.SIGKILL)
+
+
 def raise_descriptor_limit():
     """A login may open only 1,024 until it asks for more, and tests make thousands of connections."""
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
