@@ -37,13 +37,13 @@ def case():
         client.host = three
         client.arrive()
         print(f"the partner was announced on its new host after {(took := now() - crashed):.2f} s")
+        if took > 1.78:
+            raise Missed("the new host has no time for two rounds of questions")
         client.host = one
         client.move_link(three)
         one.nw("vm remove client")
     end = client("outcome('c', 6)")
     print("expected: ECONNRESET within 2 s of the host's crash; came:", told(end, crashed))
-    if not CONTROL and took > 1.78 and end and not in_time(end, crashed):
-        raise Missed("the new host had no time for two rounds of questions")
     return in_time(end, crashed)
 
 

@@ -100,10 +100,13 @@ CASE(Timeouts, TrafficOnAnotherSocketDoesNotEndAWait) {
 
 CASE(Timeouts, IdleWaitsUseNoProcessor) {
   set_option(b, SO_RCVTIMEO, timeval{0, 50'000});
+  // An emulated core is also charged for translating code, and for its own waits for a real one.
+  constexpr int kRounds = 10;
   const clock_t start = clock();
-  EXPECT_EQ(recv(b, scratch, 1, 0), -1);
-  for (const Wait& wait : readiness_waits(b)) EXPECT_EQ(wait(50, nullptr), 0);
-  EXPECT_LT(clock() - start, CLOCKS_PER_SEC / 20) << "a quarter of the time waited";
+  for (int round = 0; round < kRounds; ++round) EXPECT_EQ(recv(b, scratch, 1, 0), -1);
+  for (const Wait& wait : readiness_waits(b))
+    for (int round = 0; round < kRounds; ++round) EXPECT_EQ(wait(50, nullptr), 0);
+  EXPECT_LT(clock() - start, kRounds * CLOCKS_PER_SEC / 20) << "a quarter of the time waited";
 }
 
 CASE(Signals, InterruptRecv) {
