@@ -1,6 +1,8 @@
 """Fixtures for every whole-system test. The classes behind them are in tests/support."""
 
 import contextlib
+import io
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -10,10 +12,12 @@ import pytest
 pytest.register_assert_rewrite("harness", "migrator")
 
 from harness import Lab, raise_descriptor_limit  # noqa: E402
+from rig.evidence import new_mark, print_evidence  # noqa: E402
 
 CTEST_SKIPPED = 77
 
 raise_descriptor_limit()
+os.environ.update(new_mark())
 
 
 @pytest.fixture
@@ -36,6 +40,13 @@ def folder():
     path.chmod(0o1777)
     yield path
     shutil.rmtree(path, ignore_errors=True)
+
+
+def pytest_exception_interact(report):
+    """This comes before the fixtures are taken down."""
+    with contextlib.redirect_stdout(io.StringIO()) as evidence:
+        print_evidence()
+    report.sections.append(("The test's processes", evidence.getvalue()))
 
 
 def pytest_sessionfinish(session):

@@ -22,6 +22,7 @@ sys.path.insert(0, str(SUPPORT))
 from emulator import run_on_debians_kernel  # noqa: E402
 from harness import BUILD, NEARWIRE, Process, raise_descriptor_limit, sole_use_of  # noqa: E402
 from releases import RELEASES, build_of  # noqa: E402
+from rig.evidence import VARIABLE, new_mark, print_evidence  # noqa: E402
 from rig.verdict import BUG_SHOWS, MISSED, RIGHT  # noqa: E402
 
 MOST_MISSES = 15
@@ -34,6 +35,8 @@ def variables_for(script, folder):
         "PYTHONDONTWRITEBYTECODE": "1",
         "PYTHONPATH": str(SUPPORT),
     }
+    if VARIABLE in os.environ:
+        variables[VARIABLE] = os.environ[VARIABLE]
     if script.release:
         variables["OLD"] = str(build_of(RELEASES[script.release]) / "bin/nearwire")
     if "installed" in script.needs:
@@ -47,6 +50,9 @@ def run_here(script, command, variables):
     process = Process(command, env=os.environ | variables)
     try:
         return process.wait(script.seconds)
+    except subprocess.TimeoutExpired:
+        print_evidence()
+        raise
     finally:
         process.kill_group()
         print(process.output(), flush=True)
@@ -90,6 +96,8 @@ def main(name, *arguments):
     script = headers.read(path)
     is_kernel_spared = script.since and version(os.uname().release) < version(script.since)
     must_show = script.is_open and not arguments and not is_kernel_spared
+    if not must_show:
+        os.environ.update(new_mark())
     for attempt in range(max(script.tries, 1) if must_show else 1):
         status = run_until_triggered(script, arguments)
         if status not in (RIGHT, BUG_SHOWS):

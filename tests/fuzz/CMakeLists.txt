@@ -25,5 +25,5 @@ add_fuzzer(fleet_messages nearwire_fleet agent/fleet/membership.cpp agent/fleet/
            agent/fleet/hosts.cpp agent/fleet/witnesses.cpp)
 
 add_pytest(fuzz test_fuzz.py)
-add_test(NAME fixture.fuzzers COMMAND ${CMAKE_COMMAND} --build ${CMAKE_BINARY_DIR} --target fuzzers --parallel 2)
-give_own_cores(2 fixture.fuzzers)
+add_test(NAME fixture.fuzzers COMMAND ${CMAKE_COMMAND} --build ${CMAKE_BINARY_DIR} --target fuzzers --parallel 4)
+set_fixture(fixture.fuzzers)

@@ -4,8 +4,12 @@ from harness import conda_program
 from ordeal import PEERS, PORT, SERVER, endure_checker
 
 
+def recent_node():
+    return conda_program("node", "nodejs>=24", "libuv>=1.50")
+
+
 def test_node_with_libuv_1_50(lab):
-    node = conda_program("node", "nodejs>=24", "libuv>=1.50")
+    node = recent_node()
     version = lab.run(SERVER, node, "--print", "process.versions.uv").stdout
     assert [int(part) for part in version.split(".")[:2]] >= [1, 50]
     endure_checker(lab, "http", lab.serve(SERVER, PORT, node, PEERS / "http_echo.js", PORT))

@@ -5,9 +5,18 @@ import subprocess
 from harness import BUILD, conda_program, sole_use_of
 
 
-def build_for_old_glibc(source, program, *more):
+def old_glibc():
     """glibc 2.17, from conda-forge, is that of CentOS 7."""
-    prefix = conda_program("glibc-2.17", "sysroot_linux-64=2.17", "libgcc").parents[1]
+    return conda_program("glibc-2.17", "sysroot_linux-64=2.17", "libgcc").parents[1]
+
+
+def new_glibc():
+    """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it in one small function."""
+    return _unpacked_libc("trixie")
+
+
+def build_for_old_glibc(source, program, *more):
+    prefix = old_glibc()
     root = prefix / "x86_64-conda-linux-gnu/sysroot"
     places = [f"--sysroot={root}", f"-B{root}/usr/lib64", f"-L{root}/usr/lib64", "-static-libgcc"]
     places.append(f"-Wl,-rpath={prefix}/lib")
@@ -15,8 +24,7 @@ def build_for_old_glibc(source, program, *more):
 
 
 def build_for_new_glibc(source, program, *more):
-    """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it in one small function."""
-    return _build(source, program, _unpacked_libc("trixie") / "usr/lib/x86_64-linux-gnu", more)
+    return _build(source, program, new_glibc() / "usr/lib/x86_64-linux-gnu", more)
 
 
 def _build(source, program, libraries, options):

@@ -1,9 +1,9 @@
 include(../support/pytest.cmake)
 set(ci ${PROJECT_SOURCE_DIR}/.ci)
 
-add_fixture(debian_kernel 1 "import emulator\nemulator.unpacked_kernel()")
-add_fixture(debian_system 1 "import debian_system\ndebian_system.bootstrapped()")
-add_fixture(releases 8 "import releases\nfor commit in releases.RELEASES.values(): releases.build_of(commit)")
+add_fixture(debian_kernel "import emulator\nemulator.unpacked_kernel()")
+add_fixture(debian_system "import debian_system\ndebian_system.bootstrapped()")
+add_fixture(releases "import releases\nfor commit in releases.RELEASES.values(): releases.build_of(commit)")
 
 add_test(NAME lint COMMAND ${ci}/lint ${CMAKE_BINARY_DIR})
 set_tests_properties(lint PROPERTIES LABELS lint TIMEOUT 36000)
@@ -11,7 +11,7 @@ set_tests_properties(lint PROPERTIES LABELS lint TIMEOUT 36000)
 foreach(kind address thread)
   add_test(NAME fixture.${kind}_sanitizer COMMAND ${ci}/sanitize ${CMAKE_BINARY_DIR} ${kind})
   set_tests_properties(fixture.${kind}_sanitizer PROPERTIES LABELS sanitizers TIMEOUT 7200)
-  give_own_cores(4 fixture.${kind}_sanitizer)
+  set_fixture(fixture.${kind}_sanitizer)
 endforeach()
 
 # Runs the tests that match the pattern against a sanitizer's build, so many at a time.

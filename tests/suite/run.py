@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
-"""Runs the tests with ctest, longest first, in three phases, and counts the results.
+"""Runs the tests with ctest, longest first, in four phases, and counts the results.
 
-The linters come first, since they fill every core. In the second phase each job has cores to itself: tests
-that need quiet, emulators and builds. In the third the other tests share them. journal/ci-time.md says why.
+The linters come first, and then the builds and downloads. In the third phase each test has cores to itself:
+emulators, and those that need quiet. In the last the others share them. journal/ci-time.md says why.
 """
 
 import argparse
@@ -53,16 +53,16 @@ def outcome_of(case):
     return "skipped" if skipped is not None and "SKIP_RETURN_CODE" in skipped.get("message") else "failed"
 
 
-def run_phase(build, selection, title):
+def run_phase(build, selection, title, cores_for_each):
     """Returns the results, and whether ctest was content."""
     if not (tests := properties_of_tests(build, selection)):
         return [], True
     give_ctest_the_order(build, tests)
     report = build / "Testing" / f"{title.replace(' ', '-')}.xml"
     report.unlink(missing_ok=True)
-    cores, began = len(os.sched_getaffinity(0)), time.monotonic()
-    options = [f"-j{cores}", "--output-on-failure", "--no-label-summary", "--output-junit", report]
-    options += ["--test-output-truncation", "head"]
+    places, began = max(len(os.sched_getaffinity(0)) // cores_for_each, 1), time.monotonic()
+    options = [f"-j{places}", "--output-on-failure", "--no-label-summary", "--output-junit", report]
+    options += ["--test-output-truncation", "head", "--test-output-size-failed", "4000000"]
     command = ["unshare", "--mount", "sh", "-c", IN_MEMORY, "-", "ctest", *selection, *options]
     status = subprocess.run(command, cwd=build).returncode
     print(f"== The phase on {title} took {time.monotonic() - began:.0f} s", flush=True)
@@ -74,9 +74,11 @@ def run_phase(build, selection, title):
 
 
 def telling_lines(output, most):
-    """The first complaints of a sanitizer, pytest or GoogleTest, in that order, and then the last lines."""
+    """The first complaints of a sanitizer, the failed cases, other complaints, and then the last lines."""
+    output = re.sub(r"^evidence: .*\n", "", output, flags=re.MULTILINE)
     complaints = [
         r"^SUMMARY: \w+Sanitizer.*",
+        r"^\[  FAILED  \] \S+\.\S+|^FAILED \S+::.*",
         r"^_+ .*test_.* _+$|^\S+: in test_.*\n.*|^E (?! +\+ ).*",
         r"^\S+: Failure\n(?:.*\n){0,6}?\[  FAILED  \].*|^\S+: Failure\n(?:.*\n){0,4}",
     ]
@@ -118,14 +120,14 @@ def main():
     parser.add_argument("--also", action="append", default=[], choices=OPTIONAL)
     arguments = parser.parse_args()
     left_out = [f"^{label}$" for label in OPTIONAL if label not in arguments.also]
-    phases = {
-        "all cores": ["-L", "^lint$", "-LE", "|".join([*left_out, "^$"])],
-        "own cores": ["-L", "^own_cores$", "-LE", "|".join([*left_out, "^$"])],
-        "shared cores": ["-LE", "|".join([*left_out, "^lint$", "^own_cores$"])],
-    }
+    # Each has a title, a label, and the cores that it sets aside for each that a test claims.
+    phases = [("all cores", "^lint$", 1), ("fixtures", "^fixtures$", 1), ("own cores", "^own_cores$", 1)]
     results, is_content = [], True
-    for title, labels in phases.items():
-        more, went_well = run_phase(arguments.build, ["-R", arguments.only, *labels], title)
+    for title, label, cores_for_each in [*phases, ("shared cores", None, 2)]:
+        labels = ["-L", label] if label else []
+        others = [] if label else [each[1] for each in phases]
+        selection = ["-R", arguments.only, *labels, "-LE", "|".join([*left_out, *others, "^$"])]
+        more, went_well = run_phase(arguments.build, selection, title, cores_for_each)
         results, is_content = results + more, is_content and went_well
     if not results:
         sys.exit(f"no test's name matches {arguments.only}")

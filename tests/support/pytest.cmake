@@ -27,7 +27,7 @@ function(add_pytest name file)
     ENVIRONMENT "NEARWIRE_BUILD=${CMAKE_BINARY_DIR};${arg_ENVIRONMENT}")
 endfunction()
 
-# Runs tests in the suite's first phase, where each has so many cores to itself and few labs are up.
+# Runs tests in the suite's phase where each has so many cores to itself and few labs are up.
 function(give_own_cores count)
   set_tests_properties(${ARGN} PROPERTIES PROCESSORS ${count} PROCESSOR_AFFINITY ON)
   set_property(TEST ${ARGN} APPEND PROPERTY LABELS own_cores)
@@ -44,12 +44,17 @@ function(set_quiet_links)
   set_tests_properties(${ARGN} PROPERTIES RESOURCE_LOCK links)
 endfunction()
 
-# add_fixture(NAME CORES PYTHON) fetches or builds something in the first phase, so that no test waits for it.
+# Runs these builds or downloads before the first test starts.
+function(set_fixture)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS fixtures)
+endfunction()
+
+# add_fixture(NAME PYTHON) fetches or builds something, so that no test waits for it or runs beside it.
 # A test that is run without it does the same work itself.
-function(add_fixture name cores python)
+function(add_fixture name python)
   add_test(NAME fixture.${name} COMMAND /usr/bin/python3 -B -c "${python}")
   set(path ${PROJECT_SOURCE_DIR}/tests/support:${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(fixture.${name} PROPERTIES
     TIMEOUT 7200 ENVIRONMENT "NEARWIRE_BUILD=${CMAKE_BINARY_DIR};PYTHONPATH=${path}")
-  give_own_cores(${cores} fixture.${name})
+  set_fixture(fixture.${name})
 endfunction()

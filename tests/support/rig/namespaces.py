@@ -13,6 +13,7 @@ from pathlib import Path
 
 from rig.agent import Agent
 from rig.commands import NEARWIRE, run, until
+from rig.evidence import show
 from rig.verdict import CONTROL, NOT_SET_UP, NotSetUp, judge, need
 
 OLD = os.environ.get("OLD", "")
@@ -409,12 +410,12 @@ def main(case):
     for number in signal.SIGTERM, signal.SIGALRM:
         signal.signal(number, lambda *_: sys.exit(NOT_SET_UP))
     signal.alarm(500)
-    rig = Rig()
+    rig, code = Rig(), NOT_SET_UP
     try:
         code = judge(lambda: not case(rig))
     finally:
-        if os.environ.get("VERBOSE"):
+        if code or os.environ.get("VERBOSE"):
             for program in rig.programs:
-                print(f"--- {program.process.args[:4]}", *program.lines[-40:], sep="\n")
+                show("\n".join([f"--- {program.process.args[:4]}", *program.lines[-40:]]))
         rig.close()
     sys.exit(code)

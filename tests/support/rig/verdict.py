@@ -3,6 +3,8 @@
 import sys
 import traceback
 
+from rig.evidence import print_evidence
+
 RIGHT, NOT_SET_UP, BUG_SHOWS, MISSED = 0, 2, 11, 12
 CONTROL = "control" in sys.argv[1:]  # The script leaves its trigger out.
 PLAIN = "plain" in sys.argv[1:]  # It keeps the trigger, and runs its programs on plain TCP.
@@ -28,5 +30,7 @@ def judge(case):
     except Exception as error:
         traceback.print_exc()
         status = MISSED if isinstance(error, Missed) else NOT_SET_UP
+    if status in (NOT_SET_UP, BUG_SHOWS):
+        print_evidence()
     print({RIGHT: "RIGHT", BUG_SHOWS: "WRONG"}.get(status, "COULD NOT BE SET UP"), flush=True)
     return status
