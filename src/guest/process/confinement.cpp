@@ -100,11 +100,12 @@ long confine(const Call& call) {
 long limit_resource(const Call& call) {
   constexpr rlim_t kFewestDescriptors = 4;
   const long* arg = call.number == SYS_prlimit64 ? call.arg + 1 : call.arg;
-  if (rlimit limit{}; static_cast<int>(arg[0]) == RLIMIT_NOFILE && arg[1] != 0 && sockets.count() != 0 &&
-                      copy_from_outside(&limit, pointer<void>(arg[1]), sizeof limit) &&
-                      limit.rlim_cur < kFewestDescriptors) {
-    before_losing_agent();
-  }
+  rlimit limit{};
+  if (static_cast<int>(arg[0]) != RLIMIT_NOFILE || arg[1] == 0 || sockets.count() == 0 ||
+      !copy_from_outside(&limit, pointer<void>(arg[1]), sizeof limit))
+    return kPass;
+  if (limit.rlim_cur < kFewestDescriptors) before_losing_agent();
+  if (in_vfork_child(front::this_thread())) before_childs_hard_limit(limit.rlim_max);
   return kPass;
 }
 

@@ -55,10 +55,10 @@ bool may_have_ring(int descriptor) {
 
 // A socket whose rings have ended has the options kWhileUnread already. The program's own are then known only
 // if some holder has published them, and are as a rule the defaults.
-HeldOptions programs_options_of(int descriptor) {
+HeldOptions programs_options_of(int descriptor, const HeldOptions& if_held = {}) {
   HeldOptions now{};
   now.load(descriptor);
-  return HeldOptions::published(descriptor).value_or(now.are_held() ? HeldOptions{} : now);
+  return HeldOptions::published(descriptor).value_or(now.are_held() ? if_held : now);
 }
 
 enum class Copy { kMade, kNoAnswer, kNoMemory };
@@ -74,7 +74,9 @@ Copy copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
     answer = ask();
   }
   if (answer.file < 0) return Copy::kNoAnswer;
-  const bool has_room = take_unread_from(socket, answer.file, programs);
+  // The holder may have changed an option before its ring was frozen.
+  const bool has_room =
+      take_unread_from(socket, answer.file, programs_options_of(socket.descriptor, programs));
   sys(SYS_close, answer.file);
   if (!has_room) return Copy::kNoMemory;
   const Locked locked(process_lock);

@@ -128,6 +128,12 @@ bool before_use(long descriptor, HandBackPatience& patience) {
   return is_served;
 }
 
+// Once the child has closed a number at or over its hard limit, no SocketInUse can have that again.
+void do_without_parents_number(Socket& socket, rlim_t limit, HandBackPatience& patience) {
+  if (static_cast<rlim_t>(socket.descriptor) >= limit && try_to_end_rings_and_save(socket))
+    try_hand_back(socket, patience, Need::kLastResort);
+}
+
 // The copy has no word in the table, so from now on the entry must ask whose each call is. If the copy
 // replaces one of the guest's own descriptors, nothing that needs those may be left for later.
 void before_copy(const Call& call) {
@@ -136,6 +142,9 @@ void before_copy(const Call& call) {
   if (const SocketInUse copied(from); copied.get() != nullptr) {
     nearwire_wakes_may_be_owed = true;
     lock_and_end_rings(*copied.get(), Cause::kChoice);
+    HandBackPatience patience;
+    if (rlimit limit{}; sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limit) == 0)
+      do_without_parents_number(*copied.get(), limit.rlim_max, patience);
   }
   if (call.number == SYS_dup || call.number == SYS_fcntl || !is_a(File::Kind::kPrivate, call.arg[1])) return;
   HandBackPatience patience;
@@ -197,6 +206,16 @@ SocketInUse::~SocketInUse() {
     sys(SYS_dup3, displaced_, borrowed_number_, (displaced_flags_ & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
   if (displaced_ >= 0) sys(SYS_close, displaced_);
   thread.vfork_loan.file = nullptr;
+}
+
+void before_childs_hard_limit(rlim_t limit) {
+  if (limit >= static_cast<rlim_t>(descriptor_limit())) return;
+  HandBackPatience patience;
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    const SocketInUse used(descriptor);
+    if (used.get() != nullptr && used.get()->descriptor != descriptor)
+      do_without_parents_number(*used.get(), limit, patience);
+  }
 }
 
 // With nowhere to put an event, the wait takes none.

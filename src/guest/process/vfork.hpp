@@ -49,6 +49,9 @@ void for_each_connection_of_child(Visit visit) {
   }
 }
 
+// Before the child sets that limit on its descriptors.
+void before_childs_hard_limit(rlim_t limit);
+
 // False if the child's descriptor is not an epoll set that the parent has under that number.
 bool lend_if_set(int descriptor);
 

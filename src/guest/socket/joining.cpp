@@ -67,11 +67,18 @@ bool disarm_incoming(Socket& socket) {
   return is_disarmed;
 }
 
-int64_t timeout_option(int descriptor, int name, bool is_past) {
+int64_t timeout_option(const Socket& socket, int name, bool is_past, wire::MarkField others) {
   timeval value{};
-  get_option(descriptor, SOL_SOCKET, name, value);
+  get_option(socket.descriptor, SOL_SOCKET, name, value);
   const int64_t timeout = Deadline::duration(value.tv_sec, value.tv_usec * kMicrosecond);
-  return timeout == 0 && !is_past ? Deadline::kNever : timeout;
+  if (timeout != 0) return timeout;
+  const auto mark = socket.holders.was_ever_shared() ? find_mark(socket.descriptor, others) : std::nullopt;
+  return (mark && mark->length == 1 ? mark->number == 1 : is_past) ? 0 : Deadline::kNever;
+}
+
+void load_send_timeout(Socket& socket) {
+  socket.options.send_timeout =
+      timeout_option(socket, SO_SNDTIMEO, socket.options.send_timeout_is_past, wire::kPastSendTimeoutMark);
 }
 
 void load_blocking(Socket& socket) {
@@ -123,14 +130,13 @@ void open_outgoing(Socket& socket) {
 
 void load_read_options(Socket& socket) {
   load_blocking(socket);
-  socket.options.receive_timeout =
-      timeout_option(socket.descriptor, SO_RCVTIMEO, socket.options.receive_timeout_is_past);
+  socket.options.receive_timeout = timeout_option(socket, SO_RCVTIMEO, socket.options.receive_timeout_is_past,
+                                                  wire::kPastReceiveTimeoutMark);
 }
 
 void load_write_options(Socket& socket) {
   load_blocking(socket);
-  socket.options.send_timeout =
-      timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);
+  load_send_timeout(socket);
 }
 
 void seal_at_once(Socket& socket, channel::Slot& slot) {
@@ -170,8 +176,7 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.kernel_news = {};
   forget_doubt(socket);  // the peer offers only once it has read its last ring
   load_read_options(socket);
-  socket.options.send_timeout =
-      timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);
+  load_send_timeout(socket);
   load_ring_limit(socket);
   socket.programs_options.load(socket.descriptor);
   own_tenancy(socket).descriptor.store(socket.descriptor);

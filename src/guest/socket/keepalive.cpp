@@ -19,11 +19,26 @@ bool would_be_in_flight(const Socket& socket) {
       __atomic_load_n(&socket.in.tcp.calls, __ATOMIC_RELAXED) != 0 ||
       !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
     return false;
+  if (needs_kernels_timer(socket)) return true;
   const int64_t written_at = std::max(socket.written_at, rough_time_of(stamp_of(ring)));
   return info.tcpi_probes != 0 && time_since(to_ticks(written_at)) < info.tcpi_last_ack_recv * kMillisecond;
 }
 
 }  // namespace
+
+bool has_user_timeout(const Socket& socket) {
+  int timeout = 0;
+  return get_option(socket.descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) && timeout != 0;
+}
+
+bool needs_kernels_timer(const Socket& socket) {
+  constexpr int64_t kOverdue = 100 * kMillisecond;
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return false;
+  const channel::Ring& outgoing = socket.outgoing(*slot);
+  return is_running(outgoing) && has_unread(outgoing) &&
+         rough_now() - rough_time_of(stamp_of(outgoing)) > kOverdue && has_user_timeout(socket);
+}
 
 void resend_to_silent_peers() {
   for (Socket& socket : sockets) {

@@ -9,7 +9,11 @@
 
 namespace nearwire::guest {
 
-// For a socket that may have keepalive, with a slot and a turn.
+bool has_user_timeout(const Socket& socket);
+// Ring bytes count as acknowledged, so TCP_USER_TIMEOUT too needs a byte in flight to notice a paused peer.
+bool needs_kernels_timer(const Socket& socket);
+
+// For a socket that may have keepalive or that timeout, with a slot and a turn.
 inline void ask_to_hear_of_stalls(const Socket& socket) {
   Atomic<uint32_t>& wish = socket.mapping->shared->has_keepalive[socket.side];
   if (wish.load() == 0) wish.store(1);

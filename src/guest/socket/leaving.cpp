@@ -21,16 +21,20 @@ channel::Ring& incoming_of(const Socket& socket) {
 void await_agents_loan(Socket& socket, uint32_t tenancy) {
   constexpr uint32_t kNapsPerSecond = 200;
   if ((tenancy & Tenancy::kLingerBegun) == 0) return;
+  // A loan for anything else ends by clearing the first bit.
+  const auto is_on_loan = [&] {
+    return (own_tenancy(socket).state.load() & (Tenancy::kLingerBegun | Tenancy::kLingerDone)) ==
+           Tenancy::kLingerBegun;
+  };
   Mapping& mapping = *socket.mapping;
   if (const int64_t now = rough_now(); now - mapping.naps_since > kSecond) {
     mapping.naps_since = now;
     mapping.naps = 0;
   }
-  for (; mapping.naps < kNapsPerSecond && (own_tenancy(socket).state.load() & Tenancy::kLingerDone) == 0;
-       ++mapping.naps) {
+  for (; mapping.naps < kNapsPerSecond && is_on_loan(); ++mapping.naps) {
     nap(50 * kMicrosecond);
   }
-  if ((own_tenancy(socket).state.load() & Tenancy::kLingerDone) == 0) socket.note(Fact::kMayBeOnLoan);
+  if (is_on_loan()) socket.note(Fact::kMayBeOnLoan);
 }
 
 // The options come first, since the writer trusts the bit.
@@ -171,6 +175,12 @@ void drop_saved_if_read(Socket& socket) {
   drop_saved(socket);
   advance(socket, Event::kEmptied);
   post_news(socket, SocketNews::kLeftSlot);
+}
+
+// Any other holder has had proof of those bytes, or has a doubt of its own.
+bool is_last_witness_of_sent(const Socket& socket) {
+  return !socket.holders.has_relatives() && !socket.holders.has_changed_hands() &&
+         fate_of_sent(socket, socket.descriptor) != Fate::kSafe;
 }
 
 void discard_saved(Socket& socket) {
@@ -452,7 +462,8 @@ void close_socket(Socket& socket) {
     if (socket.doubt.load() != 0) end_doubt(socket, fate_of_sent(socket, socket.descriptor));
   }
   // For a process that is taking the socket just now.
-  if (has_unread_in_ring(socket)) set_lasting_mark(socket.descriptor, wire::kDiscardMark);
+  if (has_unread_in_ring(socket) || is_last_witness_of_sent(socket))
+    set_lasting_mark(socket.descriptor, wire::kDiscardMark);
   if (socket.slot.load() != nullptr) leave_slot(socket);
   drop_saved(socket);
   forget_doubt(socket);

@@ -99,24 +99,31 @@ long rewire(Socket& socket, const Call& call) {
 }
 
 // After a setsockopt that succeeded. Both forms of a timeout begin with 64 bits of seconds.
-void note_past_timeout(KernelOptions& options, const Call& call) {
-  const auto note = [&](int old_name, int new_name, bool& is_past) {
+void note_past_timeout(Socket& socket, const Call& call) {
+  const auto note = [&](int old_name, int new_name, bool& is_past, wire::MarkField mark) {
     int64_t seconds = 0;
-    if ((is_option(call, SOL_SOCKET, old_name) || is_option(call, SOL_SOCKET, new_name)) &&
-        copy(&seconds, pointer<void>(call.arg[3]), sizeof seconds)) {
-      is_past = seconds < 0;
-    }
+    if (!(is_option(call, SOL_SOCKET, old_name) || is_option(call, SOL_SOCKET, new_name)) ||
+        !copy(&seconds, pointer<void>(call.arg[3]), sizeof seconds))
+      return;
+    const bool was_past = std::exchange(is_past, seconds < 0);
+    if (!socket.holders.was_ever_shared() || !(is_past || was_past || find_mark(socket.descriptor, mark)))
+      return;
+    remove_lasting_marks(socket.descriptor, mark);
+    set_lasting_mark(socket.descriptor, mark, is_past ? 1 : 0);
   };
-  note(SO_RCVTIMEO_OLD, SO_RCVTIMEO_NEW, options.receive_timeout_is_past);
-  note(SO_SNDTIMEO_OLD, SO_SNDTIMEO_NEW, options.send_timeout_is_past);
+  note(SO_RCVTIMEO_OLD, SO_RCVTIMEO_NEW, socket.options.receive_timeout_is_past,
+       wire::kPastReceiveTimeoutMark);
+  note(SO_SNDTIMEO_OLD, SO_SNDTIMEO_NEW, socket.options.send_timeout_is_past, wire::kPastSendTimeoutMark);
 }
 
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
   const long result = make(call);
   socket.flow.keepalive_at = 0;
-  if (is_option(call, SOL_SOCKET, SO_KEEPALIVE) && socket.is(State::kRing)) ask_to_hear_of_stalls(socket);
-  if (result == 0) note_past_timeout(socket.options, call);
+  if ((is_option(call, SOL_SOCKET, SO_KEEPALIVE) || is_option(call, IPPROTO_TCP, TCP_USER_TIMEOUT)) &&
+      socket.is(State::kRing))
+    ask_to_hear_of_stalls(socket);
+  if (result == 0) note_past_timeout(socket, call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) socket.options.reports_queue = reports_queue(socket.descriptor);
   if (result != 0 || (socket.slot.load() == nullptr && !socket.is(State::kListening))) return result;
   load_read_options(socket);

@@ -97,8 +97,7 @@ class Reception {
       case Next::kWaitForHolder:
         return wait_for_holder();
       case Next::kSave:
-        end_rings_and_save(socket_);
-        return true;
+        return try_to_end_rings_and_save(socket_) || end_with(-ENOMEM);
       case Next::kEndForNonsense:
         end_for_nonsense();
         return true;

@@ -8,6 +8,7 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -29,6 +30,8 @@ constexpr uint32_t kLeastPiece = 4096;
 constexpr size_t kKernelsPiece = 64 << 10;
 // A non-blocking call that has sent this much waits for its reader no more.
 constexpr size_t kMostWithoutBlocking = 16 << 20;
+// A turn goes to whoever asks first, so a thread that has slept for it needs a start.
+constexpr int64_t kTimeToWake = 50 * kMicrosecond;
 
 class Transmission {
  public:
@@ -45,12 +48,15 @@ class Transmission {
   }
 
  private:
-  enum class Next { kReturn, kLookAgain, kWriteKernel, kWaitForKernel };
+  enum class Next { kReturn, kLookAgain, kGiveWay, kWriteKernel, kWaitForKernel };
 
   // False if the call is over.
   bool step() {
     switch (look()) {
       case Next::kLookAgain:
+        return true;
+      case Next::kGiveWay:
+        nap(kTimeToWake);
         return true;
       case Next::kWriteKernel:
         write_kernel();
@@ -92,6 +98,7 @@ class Transmission {
     if (!ring_may_open()) return turn_to_kernel();
     if (socket_.out.ring.open(socket_.out.tcp.bytes) && confirm_sent(socket_)) fill_ring();
     if (transfer_.left() == 0) return Next::kReturn;
+    if (std::exchange(gives_way_, false)) return Next::kGiveWay;
     if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
     widen_send_buffer(socket_, transfer_.left());
     return turn_to_kernel();
@@ -173,7 +180,7 @@ class Transmission {
   void fill_ring() {
     socket_.flow.burst_blocks = 0;
     bool has_noted_pool = false;
-    while (transfer_.left() > 0) {
+    while (transfer_.left() > 0 && !gives_way_) {
       Batch batch;
       if (!reserve(batch) && !std::exchange(has_noted_pool, true)) note_empty_pool(socket_, transfer_.left());
       if (batch.count == 0 && reader_makes_room()) continue;
@@ -182,6 +189,7 @@ class Transmission {
       if (pool_is_low_ && batch.bytes == transfer_.left()) ask_for_more_room(*socket_.mapping);
       if (!fill_and_commit(batch)) return;
       stop_if_signalled();
+      gives_way_ = transfer_.lets_others_in && socket_.out.turn.is_awaited();
     }
   }
 
@@ -277,7 +285,7 @@ class Transmission {
       // goes back to the ring once its reader has caught up.
       if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 &&
           transfer_.lets_others_in)
-        return Next::kLookAgain;
+        return socket_.out.turn.is_awaited() ? Next::kGiveWay : Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
     const bool source_ran_dry = transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && span_ > 0;
@@ -356,6 +364,7 @@ class Transmission {
   size_t timed_out_at_ = 0;        // and when it last passed
   long failure_ = 0;
   bool pool_is_low_ = false;
+  bool gives_way_ = false;  // to a thread that waits for the turn
   bool has_checked_control_ = false;
   bool has_shut_ring_ = false;  // the incoming one
   bool waited_ = false;         // `deadline_` runs
@@ -370,18 +379,6 @@ void catch_up_on_failure(Socket& socket) {
   if (slot == nullptr) return;
   const channel::Ring& outgoing = socket.outgoing(*slot);
   if (has_unread(outgoing) && is_time_to_look_for_death(outgoing, rough_now())) look_for_death(socket);
-}
-
-// Ring bytes count as acknowledged, so TCP_USER_TIMEOUT would never notice a peer that is paused.
-bool needs_kernels_timer(const Socket& socket) {
-  constexpr int64_t kOverdue = 100 * kMillisecond;
-  channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr) return false;
-  const channel::Ring& outgoing = socket.outgoing(*slot);
-  int timeout = 0;
-  return is_running(outgoing) && has_unread(outgoing) &&
-         rough_now() - rough_time_of(stamp_of(outgoing)) > kOverdue &&
-         get_option(socket.descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) && timeout != 0;
 }
 
 }  // namespace

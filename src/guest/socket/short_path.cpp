@@ -82,10 +82,18 @@ class Segments {
   size_t size_ = 0;
 };
 
+// The program may have closed the socket during the call, and the kernel's close may linger. As the socket's
+// last user, this thread makes that close with no lock held.
 [[gnu::cold, gnu::noinline]] long finish_for_others(Socket& socket, TurnLock& turn, long result) {
   on_spare_stack(front::this_thread(), [&] {
+    uint32_t users = socket.users.load();
+    while (users != 0 && !socket.users.compare_exchange(users, users + 1)) {
+    }
     serve_others(socket, turn);
     handle_agent_notices();
+    if (users == 0) return;
+    if (socket.has(Fact::kCloseIsPutOff)) Locked{process_lock};  // another thread has taken the news
+    release(socket);
   });
   return result;
 }

@@ -38,6 +38,7 @@ class alignas(4) TurnLock {
   bool await_fresh_descriptors(int64_t patience);
 
   // For the holder itself.
+  [[nodiscard]] bool is_awaited() const { return (wanted_.load() & kSleepers) != 0; }
   void leave_chore() { wanted_.fetch_or(kChore); }
   void use_descriptors() {
     uses_descriptors_.store_release(kUses);

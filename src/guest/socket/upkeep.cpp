@@ -64,6 +64,7 @@ bool has_unanswered_probe(int descriptor) {
 void put_keepalive_back(Socket& socket, int64_t now) {
   if (now < socket.flow.keepalive_at) return;
   socket.flow.keepalive_at = Deadline::kNever;
+  if (has_user_timeout(socket)) ask_to_hear_of_stalls(socket);
   int is_on = 0;
   int idle_seconds = 0;
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, is_on) || is_on == 0) return;

@@ -72,7 +72,7 @@ inline constexpr MarkField kProofMark = mark_field(17);
 // A process's: the number is the address at which it has the saved bytes, in units of kCopyUnit.
 inline constexpr MarkField kCopyMark = mark_field(18);
 inline constexpr int64_t kCopyUnit = 128;
-// Lasting: a holder has closed the socket on bytes that were unread in its ring.
+// Lasting: a holder has closed the socket on bytes that were unread in its ring, or at stake in its peer's.
 inline constexpr MarkField kDiscardMark = mark_field(19);
 // A process's: it has no other way to serve the socket's next reader, so a hand-back may risk a reset.
 inline constexpr MarkField kLastResortMark = mark_field(21);
@@ -93,6 +93,10 @@ constexpr MarkField name_mark(int word) {
 }
 // A process's: it is the child that has set the tenancy's kChildIsResending, and is alive.
 inline constexpr MarkField kResendingMark = mark_field(34);
+// Lasting: a holder has set a timeout below zero, which the kernel shows as none. The number is 1 while that
+// is its latest value.
+inline constexpr MarkField kPastReceiveTimeoutMark = mark_field(35);
+inline constexpr MarkField kPastSendTimeoutMark = mark_field(36);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {
