@@ -11,4 +11,7 @@ process's lock.
 **Fix.** A short call that finds a chore counts itself as a user until the news has been delivered. It is then the last user,
 and closes the socket with no lock held. On TCP too, the linger falls to the last call.
 
+The first version did only that, and the tester's case still failed. Its read took the slow path, for which the close is put
+off in the same way. Such a call now ends that delay while it is still a user, and the test has both kinds of read.
+
 **Test.** `tests/bugs/descriptors/lingering_close_under_short_call_stalls_threads.py`.

@@ -75,6 +75,12 @@ template <long (*handle)(Socket&, const Call&), int kArgument>
 long with_socket(const Call& call) {
   return with<Socket>(Kind::kSocket, call.arg[kArgument], [&](Socket& socket) {
     if (forget_if_closed_lately(socket, call.arg[kArgument])) return kRestart;
+    // While this call is still a user, so that a close that lingers is made with no lock held.
+    const OnExit ended([&socket] {
+      if (!socket.has(Fact::kCloseIsPutOff)) return;
+      const Locked locked(process_lock);
+      release_if_call_is_over(socket);
+    });
     for (Call own = call;;) {
       const long result = handle(socket, own);
       // No later call would report an error that one of this call's steps has taken.

@@ -18,14 +18,14 @@ def is_closing(end, port):
     return any(row[1].endswith(f":{port:04X}") and row[3] == FIN_WAIT_1 for row in rows)
 
 
-def main():
+def holds_up_others(flags):
     closer, peer = End("vm0"), End("vm1")
     connect(closer, peer)
     closer(f"c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', {not CONTROL}, 100))")
     port = closer("fill(c)\nc.getsockname()[1]")
     peer("c.send(b'ab')"), need_ring_bytes(closer)
-    # The first read does whatever is due, so that the second takes the short path.
-    closer("page, pager = slow_page()\nbackground(lambda: (c.recv(1), c.recv_into(page)))\nos.read(pager, 32)")
+    # The first read does whatever is due, so that the second takes the short path unless it has flags.
+    closer(f"page, pager = slow_page()\nbackground(lambda: (c.recv(1), c.recv_into(page, 1, {flags})))\nos.read(pager, 32)")
     closer("c.close(), os.close(pager)")
     until(lambda: is_closing(closer, port), 30, "the kernel's close")
     closer.tell("socket.socket().close()")
@@ -34,4 +34,4 @@ def main():
     return is_held_up
 
 
-run(main)
+run(lambda: holds_up_others(0) or holds_up_others("socket.MSG_WAITALL"))
