@@ -124,7 +124,11 @@ class Rule {
 // Changes that the kernel makes all or not at all.
 class Transaction {
  public:
-  explicit Transaction(uint16_t family) : family_(family) { nftnl_batch_begin(buffer_.data(), 0); }
+  // The kernel only checks a rehearsal, and loads the modules that its rules need. No hook is attached.
+  explicit Transaction(uint16_t family, bool is_rehearsal = false)
+      : family_(family), is_rehearsal_(is_rehearsal) {
+    nftnl_batch_begin(buffer_.data(), 0);
+  }
 
   // The table that the calls after this one change.
   void select(const std::string& table) { table_ = table.c_str(); }
@@ -142,8 +146,10 @@ class Transaction {
                                                                            nftnl_chain_free);
     nftnl_chain_set_str(chain.get(), NFTNL_CHAIN_TABLE, table_);
     nftnl_chain_set_str(chain.get(), NFTNL_CHAIN_NAME, hook.chain);
-    nftnl_chain_set_u32(chain.get(), NFTNL_CHAIN_HOOKNUM, hook.number);
-    nftnl_chain_set_s32(chain.get(), NFTNL_CHAIN_PRIO, hook.priority);
+    if (!is_rehearsal_) {
+      nftnl_chain_set_u32(chain.get(), NFTNL_CHAIN_HOOKNUM, hook.number);
+      nftnl_chain_set_s32(chain.get(), NFTNL_CHAIN_PRIO, hook.priority);
+    }
     nftnl_chain_nlmsg_build_payload(begin(NFT_MSG_NEWCHAIN), chain.get());
   }
 
@@ -155,7 +161,7 @@ class Transaction {
 
   void commit(Netlink& netlink) {
     last_->nlmsg_flags |= NLM_F_ACK;
-    nftnl_batch_end(advance(), 0);
+    if (!is_rehearsal_) nftnl_batch_end(advance(), 0);
     if (const int error = netlink.ask(buffer_.data(), advance() - buffer_.data())) {
       throw std::system_error(error, std::generic_category(), "nftables refused a guard");
     }
@@ -173,6 +179,7 @@ class Transaction {
   }
 
   uint16_t family_;
+  bool is_rehearsal_;
   const char* table_ = nullptr;
   alignas(nlmsghdr) std::array<char, 16384> buffer_{};  // a flow takes about 1.5 KiB in each table
   nlmsghdr* last_ = reinterpret_cast<nlmsghdr*>(buffer_.data());

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 
+#include "agent/repair/guard.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "sockets/references.hpp"
@@ -80,6 +81,11 @@ std::chrono::seconds timeout_from(Read read) try {
   return kNever;
 }
 
+// Without them hand-backs are refused, which `doctor` reports.
+void load_modules() try { sockets::Guard::load_modules(); } catch (const std::exception& error) {
+  log::warning("modules_not_loaded", {{"error", error.what()}});
+}
+
 }  // namespace
 
 // The host's, once for each job that can be running, so that they do not take turns.
@@ -112,6 +118,7 @@ Examiner::Examiner(asio::io_context& loop, const to_broker::Line& broker)
       broker_(broker),
       threads_(examining_threads()),
       host_(std::make_shared<HostFirewalls>(threads_ + 1)),
+      modules_(base::JobQueue().start([] { load_modules(); })),
       batches_(loop, threads_, Errands::Growth::kAtOnce),
       askings_(loop),
       watch_(loop, askings_, broker) {
@@ -136,7 +143,8 @@ void Examiner::start_job() {
   gathered_cases_ = 0;
   std::map<VmId, std::weak_ptr<Network>> networks;
   for (const Batch& batch : gathered_) networks.emplace(batch.vm, batch.network);
-  auto job = [hosts = host_, batches = std::exchange(gathered_, {})] {
+  auto job = [hosts = host_, modules = modules_, batches = std::exchange(gathered_, {})] {
+    modules.wait();
     std::vector<to_broker::Examined> answers;
     hosts->lend([&](Conntrack& host) { answers = examine_all(batches, host); });
     return answers;

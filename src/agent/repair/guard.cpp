@@ -22,6 +22,17 @@ void drop_flows(Transaction& transaction, std::span<const Flow> flows, std::opti
 
 }  // namespace
 
+void Guard::load_modules() {
+  if (access("/proc/modules", F_OK) != 0) return;  // everything is built in
+  const std::string table = "nearwire-rehearsal";
+  Netlink netlink(NETLINK_NETFILTER);
+  Transaction rehearsal(NFPROTO_IPV4, true);
+  rehearsal.select(table);
+  rehearsal.table(NFT_MSG_NEWTABLE);
+  drop_flows(rehearsal, std::array{Flow()}, Time());
+  rehearsal.commit(netlink);
+}
+
 Guard::Guard(int family, uint32_t id)
     : netlink_(NETLINK_NETFILTER),
       family_(family == AF_INET ? NFPROTO_IPV4 : NFPROTO_IPV6),

@@ -22,6 +22,10 @@ class Guard {
   // its holders may connect it. Only a privileged holder can change the mark. This rule never lapses.
   static constexpr uint32_t kSilenced = 0x4e570001;
 
+  // Has the kernel load the modules that a Guard needs, which can take longer than a guest waits for its
+  // hand-back. It changes no firewall.
+  static void load_modules();
+
   // Destruction waits some milliseconds for the kernel to free the tables.
   Guard(int family, uint32_t id);
 
