@@ -17,7 +17,7 @@ host answers before the first `send` returns, so as a rule nothing is queued. Th
 | Hold the socket meanwhile | The program's `close` would come late |
 | Hold the namespace meanwhile | The VM's next run may want its link's name at once |
 
-A hand-back that a successor finishes still asks once.
+[A later fix](long_outage_after_hand_back_hangs_reader.md) makes the agent and its successors ask until they are answered.
 
 **A wrong start.** The script first passed on 0.4.0. A capture showed another keepalive from the agent, soon after its start.
 

@@ -91,13 +91,13 @@ class TakeOver : public testing::Test {
     for (const auto& file : files()) {
       Note note = NoteFile::read(file);
       NoteFile owner(file);
-      take_over(note, owner, netns().get(), socket, [] { _exit(0); });
+      take_over(note, owner, netns().get(), socket, {.done = [] { _exit(0); }});
     }
   }
 
   void last_agent(int socket) const {
     HandBackService service(folder);
-    service.take_over_notes([](uint64_t) { return netns(); },
+    service.take_over_notes([](uint64_t) { return std::make_shared<base::Descriptor>(netns()); },
                             [=](int, uint64_t, uint64_t) { return base::Descriptor(dup(socket)); });
     service.await_idle(std::chrono::milliseconds(kPatienceMs));
   }

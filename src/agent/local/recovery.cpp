@@ -1,5 +1,3 @@
-#include <fcntl.h>
-
 #include <algorithm>
 #include <list>
 #include <mutex>
@@ -87,11 +85,11 @@ void Local::act(to_local::SealOrphans& message, Site& site) {
 // Each step waits for all VMs, since a channel has two ends, but not for long. Nothing else is waiting yet.
 void Local::act(to_local::Recover& message) {
   hand_backs_.take_over_notes(
-      [this](uint64_t cookie) {
+      [this](uint64_t cookie) -> std::shared_ptr<const base::Descriptor> {
         const auto found =
             std::ranges::find(sites_, cookie, [](const auto& entry) { return entry.second->netns->cookie; });
-        return base::Descriptor(
-            found == sites_.end() ? -1 : fcntl(found->second->netns->descriptor.get(), F_DUPFD_CLOEXEC, 0));
+        if (found == sites_.end()) return nullptr;
+        return {found->second->netns, &found->second->netns->descriptor};
       },
       borrow_from_any_holder);
 

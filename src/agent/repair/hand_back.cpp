@@ -93,10 +93,10 @@ class Reservation {
 // its note.
 class Attempt {
  public:
-  Attempt(Note& note, NoteFile& file, int socket, const std::function<void()>& done)
-      : note_(note), file_(file), socket_(socket), done_(done), guard_(family(), note.attempt) {}
+  Attempt(Note& note, NoteFile& file, int socket, const Oversight& oversight)
+      : note_(note), file_(file), socket_(socket), oversight_(oversight), guard_(family(), note.attempt) {}
 
-  void begin(std::string_view bytes, const std::function<bool()>& is_wanted) {
+  void begin(std::string_view bytes) {
     if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)
       base::fail("a receive queue may hold {} bytes at most", kLargestReceiveQueue);
     check_rebuildable(socket_, flow(), note_.image.given_error != 0);
@@ -106,7 +106,7 @@ class Attempt {
     note_.later_settings = LaterSettings::of(socket_);
     reach(Stage::kAnnounced);
     stamp(Phase::kBusy);
-    if (!is_wanted()) return conclude(Phase::kDropped);
+    if (!oversight_.is_wanted()) return conclude(Phase::kDropped);
     try {
       // Before the guard: the kernel counts a packet that it drops as sent.
       note_.positions = positions_of(socket_);
@@ -136,8 +136,6 @@ class Attempt {
       finish();
     });
   }
-
-  [[nodiscard]] const std::optional<Probe>& unanswered() const { return unanswered_; }
 
  private:
   [[nodiscard]] const Flow& flow() const { return note_.image.flow; }
@@ -192,10 +190,9 @@ class Attempt {
     }
     if (has_mark(socket_, wire::kAbandonedMark)) base::fail("the socket's holders have stopped waiting");
     note_.later_settings->restore(socket_);
-    const auto probe = image.closed ? std::nullopt : std::optional(Probe(socket_, image));
+    std::optional<Probe> probe = Probe::of(socket_, image);
     guard_.lift();
-    if (probe) probe->send();
-    if (probe && !probe->is_answered(socket_)) unanswered_ = probe;
+    if (probe && !probe->send_first(socket_)) oversight_.unanswered(*probe);
     conclude(Phase::kDone);
   }
 
@@ -203,7 +200,7 @@ class Attempt {
     reservation_.reset();
     stamp(phase);
     file_.remove();
-    done_();
+    oversight_.done();
   }
 
   // The socket sends nothing until it is out of repair mode. The stamp comes before the peer is told, so that
@@ -245,10 +242,9 @@ class Attempt {
   Note& note_;
   NoteFile& file_;
   int socket_;
-  const std::function<void()>& done_;
+  const Oversight& oversight_;
   Guard guard_;
   std::optional<Reservation> reservation_;
-  std::optional<Probe> unanswered_;
 };
 
 // Unlike any that the socket's stamp has had, as good as surely.
@@ -271,14 +267,12 @@ void hand_back(int socket, std::string_view bytes, int error, const Oversight& o
   note.image.flow = flow_of(socket);
   note.image.given_error = error;
   NoteFile file(oversight.notes.empty() ? "" : NoteFile::path_for(note, oversight.notes));
-  Attempt attempt(note, file, socket, oversight.done);
-  attempt.begin(bytes, oversight.is_wanted);
-  if (const std::optional<Probe>& probe = attempt.unanswered()) oversight.unanswered(*probe);
+  Attempt(note, file, socket, oversight).begin(bytes);
 }
 
-void take_over(Note& note, NoteFile& file, int netns, int socket, const std::function<void()>& done) {
+void take_over(Note& note, NoteFile& file, int netns, int socket, const Oversight& oversight) {
   const base::NetnsVisit visit(netns);
-  Attempt(note, file, socket, done).take_over();
+  Attempt(note, file, socket, oversight).take_over();
 }
 
 bool has_mark(int socket, wire::MarkField field, int64_t number) {

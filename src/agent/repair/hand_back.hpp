@@ -20,12 +20,12 @@ class Probe;
 
 struct Oversight {
   // The folder for a note, from which another process can finish the work. Empty for none.
-  std::filesystem::path notes;
+  std::filesystem::path notes{};
   // Asked once the socket has its stamp (protocol/wire/positions.hpp). If not, nothing is done.
   std::function<bool()> is_wanted = [] { return true; };
   // Called as soon as the socket's holders may use it again. Nothing touches the socket afterwards.
   std::function<void()> done = [] {};
-  // Called after that, if the peer has not yet been heard from.
+  // Called before that, and before the note goes, if the peer has not yet been heard from.
   std::function<void(const Probe&)> unanswered = [](const Probe&) {};
 };
 
@@ -39,7 +39,7 @@ void hand_back(int socket, std::string_view bytes, int error = 0, const Oversigh
 
 // Finishes the hand-back of a process that was killed, in the same way. `socket` is -1 if nobody holds it any
 // more.
-void take_over(Note& note, NoteFile& file, int netns, int socket, const std::function<void()>& done);
+void take_over(Note& note, NoteFile& file, int netns, int socket, const Oversight& oversight);
 
 // Whether a holder has set this mark on the socket (protocol/wire/marks.hpp).
 bool has_mark(int socket, wire::MarkField field, int64_t number = 0);

@@ -51,8 +51,16 @@ bool has_hung_up(const base::Descriptor& connection) {
   return poll(&entry, 1, 0) > 0;
 }
 
+struct Prober {
+  base::JobQueue queue;
+  std::filesystem::path folder;
+  std::weak_ptr<const base::Descriptor> netns;
+
+  void operator()(const Probe& probe) const { keep_probing(queue, probe, probe.store(folder), netns); }
+};
+
 void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem::path& notes,
-           const base::JobQueue& probes) {
+           const Prober& unanswered) {
   std::optional<Exclusive> exclusive;
   const auto reply = [&](int error) {
     exclusive.reset();
@@ -77,9 +85,8 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
       if (request.message.number == wire::HandBack::kUnmarked) return !has_hung_up(request.connection);
       return has_mark(socket, wire::kWantedMark, request.message.number);
     };
-    const auto unanswered = [&](const Probe& probe) { keep_probing(probes, probe, request.netns); };
     hand_back(socket, content_of(memfd), request.message.error,
-              {notes, is_wanted, [&] { reply(0); }, unanswered});
+              {notes, is_wanted, [&] { reply(0); }, std::cref(unanswered)});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -88,20 +95,21 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
 }
 
 // With no namespace, the file is no note or its VM has gone, and it is only removed.
-void finish(const std::filesystem::path& path, const base::Descriptor& netns,
-            const HandBackService::SocketFinder& find_socket) try {
+void finish(const std::filesystem::path& path, const base::Descriptor* netns,
+            const HandBackService::SocketFinder& find_socket, const Prober& unanswered) try {
   NoteFile file(path);
   if (!netns) return;
   Note note = NoteFile::read(path);
   std::optional<Exclusive> exclusive(std::in_place, note.cookie);
-  base::Descriptor socket = find_socket(netns.get(), note.inode, note.cookie);
+  base::Descriptor socket = find_socket(netns->get(), note.inode, note.cookie);
   log::info("hand_back_taken_over", {{"local", note.image.flow.local.text()},
                                      {"remote", note.image.flow.remote.text()},
                                      {"is_held", static_cast<bool>(socket)}});
-  take_over(note, file, netns.get(), socket.get(), [&] {
+  const auto done = [&] {
     socket.reset();
     exclusive.reset();
-  });
+  };
+  take_over(note, file, netns->get(), socket.get(), {.done = done, .unanswered = std::cref(unanswered)});
 } catch (const std::exception& error) {
   log::warning("hand_back_failed", {{"note", path}, {"error", error.what()}});
 }
@@ -113,7 +121,8 @@ std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder)
 
 }  // namespace
 
-HandBackService::HandBackService(const std::filesystem::path& store) : notes_(store / kFolderName) {}
+HandBackService::HandBackService(const std::filesystem::path& store)
+    : notes_(store / kFolderName), probes_(store / "probes") {}
 
 const HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
   std::erase_if(queues_, [](const auto& entry) {
@@ -126,8 +135,9 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
   const uint64_t vm = namespace_of(request.connection.get());
   std::vector<base::Descriptor> refused;
   if (const Queues& queues = queues_of(vm); queues.requests.waiting() < kWaitingPerVm) {
-    queues.requests.add([vm, request = std::move(request), notes = notes_, probes = queues.probes]() mutable {
-      serve(vm, request, notes, probes);
+    const Prober prober{queues.probes, probes_, request.netns};
+    queues.requests.add([vm, request = std::move(request), notes = notes_, prober]() mutable {
+      serve(vm, request, notes, prober);
     });
     return refused;
   }
@@ -139,13 +149,20 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
 
 void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
                                       const SocketFinder& find_socket) {
+  for (const auto& path : files_in(probes_)) {
+    const std::optional<Probe> probe = Probe::read(path);
+    probe ? keep_probing(queues_of(probe->vm()).probes, *probe, path, find_namespace(probe->vm()))
+          : void(unlink(path.c_str()));
+  }
   std::vector<std::filesystem::path> notes = files_in(notes_);
   std::ranges::copy(files_in(spare_folder()), std::back_inserter(notes));
   for (const auto& path : notes) {
     const uint64_t vm = NoteFile::vm_of(path);
-    base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor();
-    queues_of(vm).requests.add(
-        [path, netns = std::move(netns), find_socket] { finish(path, netns, find_socket); });
+    const auto netns = vm != 0 ? find_namespace(vm) : nullptr;
+    const Queues& queues = queues_of(vm);
+    queues.requests.add([path, netns, find_socket, prober = Prober{queues.probes, probes_, netns}] {
+      finish(path, netns.get(), find_socket, prober);
+    });
   }
 }
 

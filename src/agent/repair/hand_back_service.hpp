@@ -35,7 +35,7 @@ class HandBackService {
   };
 
   // Each gives no descriptor if there is no such thing. The second is called on the service's threads.
-  using NamespaceFinder = std::function<base::Descriptor(uint64_t cookie)>;
+  using NamespaceFinder = std::function<std::shared_ptr<const base::Descriptor>(uint64_t cookie)>;
   using SocketFinder = std::function<base::Descriptor(int netns, uint64_t inode, uint64_t cookie)>;
 
   // Keeps a note of each hand-back under way in a folder inside `store`, which is in memory.
@@ -45,7 +45,8 @@ class HandBackService {
   // refuses at once, because closing a guest's descriptor can block for as long as the guest likes.
   [[nodiscard]] std::vector<base::Descriptor> submit(Request request);
 
-  // Sets about the hand-backs that an earlier agent died in the middle of. Call it before the first `submit`.
+  // Sets about the hand-backs that an earlier agent died in the middle of, and the probes to which it had no
+  // answer. Call it before the first `submit`.
   void take_over_notes(const NamespaceFinder& find_namespace, const SocketFinder& find_socket);
 
   void await_idle(std::chrono::milliseconds limit);
@@ -59,6 +60,7 @@ class HandBackService {
   const Queues& queues_of(uint64_t vm);
 
   std::filesystem::path notes_;
+  std::filesystem::path probes_;
   std::map<uint64_t, Queues> queues_;  // by the cookie of the VM's namespace
 };
 

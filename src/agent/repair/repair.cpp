@@ -232,7 +232,17 @@ class Builder {
     }
     write(bytes);
     if (restore_windows() != received_end_) throw SegmentTaken();
-    if (image_.fin_received && by_segments_) receive_one({.flags = Segment::kFin | Segment::kAck});
+    if (image_.fin_received && by_segments_) restore_fin();
+  }
+
+  // The guard must drop its acknowledgement, which a peer that closed long ago would answer with a reset. The
+  // kernel puts that off, unless the FIN comes twice.
+  void restore_fin() {
+    constexpr uint8_t kFlags = Segment::kFin | Segment::kAck;
+    const auto heard = [&] { return get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_segs_in; };
+    receive_one({.flags = kFlags});
+    inject({kFlags, received_end_, image_.outgoing_start},
+           [&, before = heard()] { return heard() != before; });
   }
 
   void restore_urgent(char byte, bool unread) {
