@@ -13,9 +13,11 @@ A model that checked [the first cure](lost_probe_after_hand_back_hangs_reader.md
 
 | Case | 0.4.0 | Four probes | Now |
 |---|---|---|---|
-| 200 connections, of which each loses its first probe | 9 of 9 | RATE1 |
-| 900 connections, beside a listener that keeps closing | 15 of 19 | RATE2 |
-| This test | Not run | RATE3 |
+| 200 connections, of which each loses its first probe | 9 of 9 | 0 of 5 | 0 of 5 |
+| 900 connections, beside a listener that keeps closing | 15 of 19 | 0 of 5 | 0 of 5 |
+| This test | Not run | 2 of 2 | 0 of 40 |
+
+For the second row we let the script's 900 passes take 300 s in place of 60. With its own limit it ran out of time in 4 runs of 5, before the fix and after it.
 
 **Cost.** An unanswered probe takes one page of the store. A peer whose firewall drops keepalives gets one every 30 s for as long as the connection is open and silent.
 
