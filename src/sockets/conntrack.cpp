@@ -5,6 +5,7 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdlib>
@@ -117,6 +118,31 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
                   attributes[CTA_HELP] != nullptr || is_renumbered};
   });
   return entry;
+}
+
+bool Conntrack::is_helpers_port(uint16_t port) {
+  constexpr std::array kPorts{21, 1720, 1723, 5060, 6566, 6667};  // FTP, H.323, PPTP, SIP, SANE and IRC
+  return std::ranges::count(kPorts, port) != 0;
+}
+
+std::set<Flow> Conntrack::helped(int family, uint16_t port) {
+  constexpr uint32_t kByProtocolAndTargetPort = 1 << 3 | 1 << 5;
+  if (is_empty()) return {};
+  Buffer buffer{};
+  nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, family);
+  const Address any = Address::parse(family == AF_INET ? "0.0.0.0" : "::");
+  put_tuple(request, {{any, 0}, {any, port}});
+  nlattr* filter = mnl_attr_nest_start(request, CTA_FILTER);
+  mnl_attr_put_u32(request, CTA_FILTER_ORIG_FLAGS, kByProtocolAndTargetPort);
+  mnl_attr_nest_end(request, filter);
+  std::set<Flow> found;
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+    const Attributes attributes(answer, sizeof(nfgenmsg));
+    if (attributes[CTA_HELP] == nullptr || !is_tcp(attributes[CTA_TUPLE_ORIG])) return;
+    for (const int direction : {CTA_TUPLE_ORIG, CTA_TUPLE_REPLY})
+      found.insert(get_tuple(attributes[direction], family));
+  });
+  return found;
 }
 
 std::map<Flow, Flow> Conntrack::redirections() {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "sockets/flow.hpp"
 #include "sockets/netlink.hpp"
@@ -22,6 +23,12 @@ class Conntrack {
   explicit Conntrack(int netns);
 
   std::optional<Entry> find(const Flow& flow);
+
+  // `find` sees only the default zone, and a search of the others walks the kernel's whole table. That is
+  // worth it on the ports for which the kernel has helpers.
+  static bool is_helpers_port(uint16_t port);
+  // Both ends of each connection to that port which has a helper, in any zone.
+  std::set<Flow> helped(int family, uint16_t port);
 
   // The ends of TCP connections whose peers have another address than they see, each with the connection as
   // its peer has it. It walks the kernel's whole table, unless the namespace has no entry in it.

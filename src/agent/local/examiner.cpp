@@ -46,15 +46,35 @@ Finding examine_as_named(Network& vm, const std::shared_ptr<const Process>& proc
   return found;
 }
 
+// Searches one firewall's other zones for helpers, once for each port of a batch.
+class OtherZones {
+ public:
+  template <typename Search>
+  void amend(Finding::Translation& entry, const Flow& flow, Search search) {
+    const int family = flow.local.address.family();
+    for (const uint16_t port : {flow.local.port, flow.remote.port}) {
+      if ((entry && entry->is_rewritten) || !Conntrack::is_helpers_port(port)) continue;
+      const auto [known, is_new] = helped_.try_emplace({family, port});
+      if (is_new) known->second = search(family, port);
+      if (known->second.contains(flow)) entry = Conntrack::Entry{flow, false, true};
+    }
+  }
+
+ private:
+  std::map<std::pair<int, uint16_t>, std::set<Flow>> helped_;
+};
+
 // The firewalls that had any entry after the offers had come.
 struct Tables {
   bool is_in_vm;
   Conntrack* host;  // or null
+  OtherZones vms_zones{};
+  OtherZones hosts_zones{};
 };
 
 // Every offer is translated, not only those to unknown addresses: to avoid a clash with a translated
 // connection, the firewall can give a plain one the ports that a third believes it has.
-Finding examine_one(Network& vm, const Tables& tables, const Examiner::Case& one) {
+Finding examine_one(Network& vm, Tables& tables, const Examiner::Case& one) {
   Finding found = examine_as_named(vm, one.process, one.item.ticket, one.item.offer);
   for (const sockets::Endpoint& peer : one.item.guesses) {
     if (found.is_named_right) break;
@@ -66,8 +86,17 @@ Finding examine_one(Network& vm, const Tables& tables, const Examiner::Case& one
   }
   if (!one.item.wants_translations) return found;
   const Flow flow = flow_of(found.offer);
-  if (tables.is_in_vm) found.in_vm = vm.find_translation(flow);
-  if (tables.host != nullptr) found.in_host = tables.host->find(found.in_vm ? found.in_vm->beyond : flow);
+  if (tables.is_in_vm) {
+    found.in_vm = vm.find_translation(flow);
+    tables.vms_zones.amend(found.in_vm, flow, [&](int family, uint16_t port) {
+      return vm.with_firewall([&](Conntrack& table) { return table.helped(family, port); });
+    });
+  }
+  if (tables.host != nullptr) {
+    const Flow outside = found.in_vm ? found.in_vm->beyond : flow;
+    found.in_host = tables.host->find(outside);
+    tables.hosts_zones.amend(found.in_host, outside, std::bind_front(&Conntrack::helped, tables.host));
+  }
   return found;
 }
 
@@ -188,8 +217,8 @@ std::vector<to_broker::Examined> Examiner::examine_all(const std::vector<Batch>&
       const int netns = network->netns().descriptor.get();
       visit ? void(base::check(setns(netns, CLONE_NEWNET), "cannot enter a VM")) : void(visit.emplace(netns));
       if (!host_is_empty) host_is_empty = host.is_empty();
-      const Tables tables{cases.size() == 1 || !network->with_firewall(std::mem_fn(&Conntrack::is_empty)),
-                          *host_is_empty ? nullptr : &host};
+      Tables tables{cases.size() == 1 || !network->with_firewall(std::mem_fn(&Conntrack::is_empty)),
+                    *host_is_empty ? nullptr : &host};
       for (size_t index = 0; index < cases.size(); ++index) {
         if (cases[index].process) findings[index] = examine_one(*network, tables, cases[index]);
       }
