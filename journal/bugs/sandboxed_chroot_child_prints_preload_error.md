@@ -8,5 +8,6 @@
 
 **Fix.** It looks just before the filter is installed, and takes itself for lost after any later `chroot`. Its `exec` functions then leave
 it out, with no call. [A later fix](sandboxed_spawn_prints_preload_error.md) has `posix_spawn`, and Go and static launchers.
+[Another](unseen_exec_passes_preload_to_launcher.md) replaced both.
 
 **Test.** `tests/bugs/sandboxes/sandboxed_chroot_child_prints_preload_error.sh`

@@ -15,7 +15,7 @@ removal, so the file is never absent.
 | Keep the library whenever a process has it mapped | Every uninstall beside a running program would leave a file |
 | Wait until no start is under way | A stopped program would hold up the package manager for good |
 
-**What is left.** The complaint can still come if the library is deleted by hand in the instant of a start.
+**What was left.** The complaint could still come if the library was deleted by hand in the instant of a start.
 
 We [built a cure](../alternatives/remaining-faults/README.md) in a small stand-in for the library. The parent keeps open the file that it has looked at, and names it as `/proc/self/fd/N`. The next program closes that, and puts the variable right.
 
@@ -27,6 +27,6 @@ We [built a cure](../alternatives/remaining-faults/README.md) in a small stand-i
 | Nothing is deleted, and it opens a file at that number | **The complaint**, of that file, which the linker tried to load |
 | Any | A debugger gets `/proc/self/fd/3` as the library's name |
 
-So it fails for ordinary spawns that are right today. Kept to `exec`, it would leave the fault for `posix_spawn`, `system` and systemd, and still give every process that name. It is not in the product.
+So it fails for ordinary spawns that are right today. Kept to `exec`, it would leave the fault for `posix_spawn`, `system` and systemd, and still give every process that name. [A later fix](deleted_library_puts_linker_error_in_stream.md) overcame that.
 
 **Test.** `tests/bugs/upgrades/uninstall_outlasts_held_start.py`

@@ -1,4 +1,4 @@
-# An unseen `exec` gives a static launcher `LD_PRELOAD`
+# An unseen `exec` gave a static launcher `LD_PRELOAD`
 
 **Found by.** A model, while fixing [the related fault](outside_launcher_prints_preload_error.md).
 
@@ -7,11 +7,14 @@
 
 **Cause.** No code of Nearwire's sees that `exec`, or runs after it.
 
-**Not fixed.** glibc's linker complains of any library in that variable that it cannot load, and nothing silences it. Redirecting every program's calls
-as it starts would add 0.7 ms to each start, and would not help where the variable comes from outside.
+**Earlier attempts.** glibc's linker complains of any library in that variable that it cannot load. We tried a path, a bare name, `$LIB`, `$ORIGIN` and `LD_AUDIT`, and it complained of each.
 
-From the launcher to the linker in the `chroot`, only the variable's value is Nearwire's. We tried a path, a bare name, `$LIB`, `$ORIGIN` and `LD_AUDIT`, and the linker complained of each.
-A value that it accepts must name a file in every possible root, and so cannot name the library. No fix is possible for that way in, and none is left untried.
-`nearwire run --` before the launcher avoids it, and the drop-in [no longer gives such a launcher the variable](drop_in_preloads_static_launcher.md).
+**Fix.** The variable need not name the library while a program runs. The library and the loader write colons over the name as they start, and a linker takes those for an empty list. Each `exec` that Nearwire sees
+looks at the library and the next program, and puts the name back in their place. A second variable could have carried that wish too, but `env -u LD_PRELOAD` and nginx's `env LD_PRELOAD;` would then have stopped working.
 
-**Test.** `tests/bugs/loader/unseen_exec_passes_preload_to_launcher.sh` is expected to fail.
+A process with a filter used to follow its changes of root, to guess whether the library was still there. That is gone: with a new assurance it looks, and without one it passes nothing.
+A user who gives a static launcher the library's path by hand can still get the complaint.
+
+**Cost.** `printenv LD_PRELOAD` shows colons. The children of an unseen `exec` stay on TCP.
+
+**Test.** `tests/bugs/loader/unseen_exec_passes_preload_to_launcher.sh`

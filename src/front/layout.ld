@@ -27,7 +27,7 @@ SECTIONS {
     *(.bss.*bell_sets* .bss.*9companiesE)
     *(.bss.nearwire_entries .bss.*fileless* .bss.*known_queues* .bss.*household*
       .bss.*own_levels* .bss.*7actionsE .bss.*poll_memory* .bss.*unknown_users* .bss.*3farE
-      .bss.*first_path* .bss.*prospects* .bss.*known_code* .bss.*times_ignored* .bss.*_linksE)
+      .bss.*first_path* .bss.*own_path* .bss.*prospects* .bss.*known_code* .bss.*times_ignored* .bss.*_linksE)
     /* Last, so that the memory that is mapped over it splits no mapping in two. */
     *(.bss.*family_page*)
   }

@@ -1,11 +1,9 @@
 #include "launch/launch.hpp"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
-#include <regex>
 #include <stdexcept>
 #include <system_error>
 
@@ -30,8 +28,14 @@ void add_to_preload(const std::string& library) {
 void remove_from_preload() {
   const char* inherited = std::getenv("LD_PRELOAD");
   if (inherited == nullptr) return;
-  const std::regex ours(fmt::format("(^|[ :])([^ :]*/)?{}(?=[ :]|$)", front::kLibraryName));
-  const std::string rest = std::regex_replace(inherited, ours, "");
+  std::string rest;
+  for (std::string_view list = inherited; !list.empty();) {
+    const std::string_view item = front::take_preload(list);
+    if (item.empty() || item == front::kLibraryName ||
+        front::kind_of_preload(item) != front::Preload::kAnother)
+      continue;
+    rest.append(rest.empty() ? "" : ":").append(item);
+  }
   rest.empty() ? unsetenv("LD_PRELOAD") : setenv("LD_PRELOAD", rest.c_str(), 1);
 }
 
@@ -44,7 +48,7 @@ void exec(const std::vector<std::string>& command) {
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   const front::FoundInPath program(arguments[0], std::getenv("PATH"));
-  const front::Route route(program.path(), environ);
+  const front::Route route(program.path(), environ, front::Route::kTriesShell);
   route.try_loader(
       [&](const char* loader, char* const* environment) { execve(loader, arguments.data(), environment); });
   route.without_loader(

@@ -132,7 +132,8 @@ def test_a_later_command_starts_as_under_runc(host, runtime):
 def test_the_containers_own_preloaded_library_comes_first(runtime):
     runtime.config["process"]["env"].append("LD_PRELOAD=libm.so.6")
     library = "/dev/nearwire/lib/nearwire/libnearwire.so"
-    assert runtime.run("printenv", "LD_PRELOAD") == (0, f"libm.so.6:{library}\n", "")
+    # Only the library itself writes these colons over its name.
+    assert runtime.run("printenv", "LD_PRELOAD") == (0, f"libm.so.6:{':' * len(library)}\n", "")
 
 
 def test_refusing_any_call_of_the_launchers_does_not_stop_a_program(host, runtime):

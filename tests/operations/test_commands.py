@@ -94,7 +94,7 @@ def test_run_starts_a_program_in_an_empty_read_only_root_whatever_is_missing(fol
     done = run("sh", "-c", 'echo "$LD_PRELOAD"; exit 7')
     assert done.returncode == 7, done.stderr
     if missing == "nothing":
-        assert (done.stdout, done.stderr) == ("/lib/nearwire/libnearwire.so\n", "")
+        assert (done.stdout, done.stderr) == (":" * len("/lib/nearwire/libnearwire.so") + "\n", "")
     else:
         assert done.stdout == "\n" and "sh runs on plain TCP: " in done.stderr
     assert [run("--", program).returncode for program in ("absent", "/proc")] == [127, 126]

@@ -42,12 +42,13 @@ def check_drop_in(machine):
     run(*machine.inside("tee", "/etc/systemd/system/show@.service"), input=unit)
     machine.shell("cd /etc/systemd/system; cp -a echo.service.d show@.service.d")
     shown = machine.shell("systemctl daemon-reload; systemctl start 'show@a\\x2db'; cat /run/output")
-    assert shown.stdout == "/usr/lib/nearwire/libnearwire.so\n"
+    place = ":" * len("/usr/lib/nearwire/libnearwire.so")  # as the library itself leaves it
+    assert shown.stdout == f"{place}\n"
     assert machine.shell("ls /run/nearwire-services").stdout == "show@ax2db.service\n"
     # A change to the unit's own list is taken up.
     machine.shell("echo Environment=LD_PRELOAD=libm.so.6 >> /etc/systemd/system/show@.service")
     shown = machine.shell("systemctl daemon-reload; systemctl start 'show@a\\x2db'; cat /run/output")
-    assert shown.stdout == "libm.so.6:/usr/lib/nearwire/libnearwire.so\n"
+    assert shown.stdout == f"libm.so.6:{place}\n"
 
 
 def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):

@@ -79,7 +79,7 @@ def keep_migrating(lab, check, rate=None):
 def test_each_form_uses_rings_without_root(lab, folder, toolchain, form):
     service = build_service(folder, toolchain, form)
     facts = ["vm0", service, "facts", "a b", ""]
-    preload = lab.run("vm0", "printenv", "LD_PRELOAD").stdout.strip()
+    preload = lab.run("vm0", "/bin/busybox", "sh", "-c", "echo $LD_PRELOAD").stdout.strip()
     added = f' "LD_PRELOAD={preload}"'
     assert lab.run(*facts).stdout.replace(added, "") == lab.run(*facts, plain=True).stdout
 

@@ -13,6 +13,8 @@ WAYS = {
     "execvp": "ctypes.CDLL(None).execvp(path.encode(), (ctypes.c_char_p * 2)(b'env'))",
     "posix_spawn": "os.waitpid(os.posix_spawn(path, [path], os.environ), 0)",
     "vfork": "subprocess.run([path])",
+    "system": "os.system(path)",
+    "popen": "libc = ctypes.CDLL(None); libc.popen(path.encode(), b'w'); os.wait()",
     "after a socket": "socket.socket(); os.system(path)",
     "fexecve": "socket.socket(); os.execve(os.open(path, os.O_RDONLY), [path], os.environ)",
 }
@@ -32,6 +34,41 @@ def test_a_library_that_has_gone_is_left_out(folder, way, own):
     script += f"; path = '/usr/bin/env'; {WAYS[way]}"
     variables = start(PYTHON, "-c", script, LD_PRELOAD=" ".join([*own, str(library)])).split()
     assert [each for each in variables if "LD_PRELOAD" in each] == [f"LD_PRELOAD={name}" for name in own]
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_child_has_the_library_and_neither_its_name_nor_its_descriptor(folder, way):
+    source = """#define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        int main(void) {
+          Dl_info found;
+          dladdr(dlsym(RTLD_DEFAULT, "socket"), &found);
+          printf("%s %s", found.dli_fname, getenv("LD_PRELOAD"));
+          for (int file = 3; file < 100; ++file) if (fcntl(file, F_GETFD) >= 0) printf(" %d", file);
+        }"""
+    library = shutil.copy(BUILD / "lib/nearwire/libnearwire.so", folder)
+    for compiler in "gcc", "musl-gcc":
+        subprocess.run([compiler, "-xc", "-", "-o", folder / "child"], input=source, text=True, check=True)
+        script = f"import ctypes, os, socket, subprocess; path = '{folder}/child'; {WAYS[way]}"
+        name, place, *descriptors = start(PYTHON, "-c", script, LD_PRELOAD=str(library)).split()
+        assert (name, place.strip(":"), descriptors) == (str(library), "", [])
+
+
+def test_each_kind_of_script_gets_the_library(folder):
+    search = "while read l; do case $l in *libnearwire.so) echo loaded; exit; esac; done </proc/$$/maps\n"
+    scripts = {"bare": search, "first": "#!/bin/sh\n" + search, "second": f"#!{folder}/first\n"}
+    for name, text in scripts.items():
+        (folder / name).write_text(text)
+        (folder / name).chmod(0o755)
+        assert start(*RUN, folder / name) == start(*RUN, "/usr/bin/env", folder / name) == "loaded\n"
+
+
+def test_a_program_whose_linker_ignores_the_library_gets_no_descriptor():
+    command = ["/usr/bin/setpriv", "--ruid", "65534", "/bin/ls", "/proc/self/fd"]
+    assert start(*RUN, *command) == start(*command)
 
 
 # It exits with the number of its variables.

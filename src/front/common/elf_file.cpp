@@ -89,6 +89,10 @@ bool ElfFile::is_nearwire() const {
   return has_section({"nearwire_refusals"});
 }
 
+bool ElfFile::can_come_by_descriptor() const {
+  return has_section({"nearwire_by_descriptor"});
+}
+
 FileRange ElfFile::code_in(FileRange mapped) const {
   if (header_.e_shnum == 0) return mapped;
   const uint64_t limit = mapped.offset + mapped.size;

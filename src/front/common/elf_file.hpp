@@ -51,6 +51,8 @@ class ElfFile {
   [[nodiscard]] int go_release() const;
   // Whether it is libnearwire.so, whose own calls are never redirected.
   [[nodiscard]] bool is_nearwire() const;
+  // Whether it is a libnearwire.so that knows what preloads.hpp describes.
+  [[nodiscard]] bool can_come_by_descriptor() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
   // All of it, if the file has no section headers to tell them apart.
   [[nodiscard]] FileRange code_in(FileRange mapped) const;

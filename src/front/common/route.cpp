@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "front/common/elf_file.hpp"
 #include "front/common/sandbox.hpp"
@@ -16,43 +17,39 @@
 namespace nearwire::front {
 namespace {
 
-// The detour copies the list of variables to the stack.
+// A Route copies the list of variables to the stack.
 constexpr size_t kMostVariables = 8192;
 
 struct Settings {
   std::string_view preloads;
-  std::string_view folder;
+  Preload kind = Preload::kAnother;  // the last name overrules the others, and a place
+  std::string_view library;
   bool all_programs = false;
   bool no_programs = false;
-  bool under_valgrind = false;  // its tools are static programs that load another program in their own way
   size_t variables = 0;
 
+  // A descriptor is the work of an earlier Route for the same exec.
   [[nodiscard]] bool can_be_changed() const {
-    return !folder.empty() && variables <= kMostVariables && preloads.size() <= PATH_MAX;
+    return (kind == Preload::kPlace || kind == Preload::kPath) && variables <= kMostVariables &&
+           preloads.size() <= PATH_MAX;
   }
 };
-
-std::string_view folder_of_library(std::string_view preloads) {
-  while (!preloads.empty()) {
-    std::string_view library = take_until(preloads, " :");
-    if (!library.ends_with(kLibraryName)) continue;
-    library.remove_suffix(kLibraryName.size());
-    if (library.ends_with('/')) return library;
-  }
-  return {};
-}
 
 Settings read_settings(char* const* environment) {
   Settings settings;
   for (; environment != nullptr && *environment != nullptr; ++environment, ++settings.variables) {
-    std::string_view variable = *environment;
+    const std::string_view variable = *environment;
     settings.all_programs |= variable == "NEARWIRE_FRONT_END=raw";
-    settings.no_programs |= variable == "NEARWIRE_FRONT_END=libc" || variable.starts_with(kProgramVariable);
-    settings.under_valgrind |= variable.starts_with("VALGRIND_LAUNCHER=");
-    if (!variable.starts_with(kPreload)) continue;
-    variable.remove_prefix(kPreload.size());
-    settings.preloads = variable;
-    settings.folder = folder_of_library(variable);
+    // Valgrind's tools are static programs that load another program in their own way.
+    settings.no_programs |= variable == "NEARWIRE_FRONT_END=libc" || variable.starts_with(kProgramVariable) ||
+                            variable.starts_with("VALGRIND_LAUNCHER=");
+    if (variable.starts_with(kPreload)) settings.preloads = *environment + kPreload.size();
+  }
+  for (std::string_view rest = settings.preloads; !rest.empty();) {
+    const std::string_view item = take_preload(rest);
+    if (kind_of_preload(item) < std::max(settings.kind, Preload::kPlace)) continue;
+    settings.kind = kind_of_preload(item);
+    settings.library = settings.kind == Preload::kPlace ? own_library() : item;
   }
   return settings;
 }
@@ -91,27 +88,37 @@ bool wants_loader(const ElfFile& program, bool all_programs) {
   return (all_programs || program.is_go()) && is_plain_executable(linker);
 }
 
-enum class Need { kNothing, kLoader, kNoLibrary };
+struct Need {
+  bool loader = false;
+  bool library = false;    // if it is executed itself
+  bool is_loader = false;  // which needs the library's path
+};
 
 // `executed` is the program's own path, or its script's.
 Need need_of(const char* executed, const char* path, const ElfFile& program, const Settings& settings) {
-  if (program.is_foreign()) return Need::kNoLibrary;
-  if (!program.valid() || settings.under_valgrind || std::string_view(path).ends_with(kLoaderName))
-    return Need::kNothing;
+  if (!program.valid()) return {};
+  if (std::string_view(path).ends_with(kLoaderName)) return {.library = true, .is_loader = true};
   const auto can_be_loaded = [](const char* file) {
     return !changes_with_exec(file) && is_plain_executable(file);
   };
-  if (!settings.no_programs && wants_loader(program, settings.all_programs) && can_be_loaded(path) &&
-      (executed == path || can_be_loaded(executed)) && keeps_security_label(executed))
-    return Need::kLoader;
-  return program.segment(PT_INTERP) == nullptr ? Need::kNoLibrary : Need::kNothing;
+  return {.loader = !settings.no_programs && wants_loader(program, settings.all_programs) &&
+                    can_be_loaded(path) && (executed == path || can_be_loaded(executed)) &&
+                    keeps_security_label(executed),
+          .library = program.segment(PT_INTERP) != nullptr && !gains_privileges(path)};
 }
 
-Need need_of_script(const char* script, const Settings& settings) {
+// The kernel follows a few scripts that interpret each other, and the loader only one.
+Need need_of_script(const char* script, Settings settings, bool tries_shell, int scripts_left) {
   const Script header(script);
   const char* path = header.interpreter();
-  if (struct stat status = {}; path == nullptr || !is_regular(path, status)) return Need::kNothing;
-  return need_of(script, path, ElfFile(OpenFile(path).descriptor()), settings);
+  settings.no_programs |= path == nullptr;
+  if (path == nullptr && tries_shell) path = "/bin/sh";
+  if (struct stat status = {}; path == nullptr || !is_regular(path, status)) return {};
+  const OpenFile file(path);
+  if (const ElfFile program(file.descriptor()); program.has_our_format() || scripts_left == 0)
+    return need_of(script, path, program, settings);
+  settings.no_programs = true;
+  return need_of_script(path, settings, false, scripts_left - 1);
 }
 
 // Whether the kernel will run this with a dynamic linker. A Go program may have one and no libc.
@@ -125,35 +132,22 @@ bool has_libc(const char* path, int scripts_left) {
          has_libc(script.interpreter(), scripts_left - 1);
 }
 
-// Gives the result, and closes it again. Not inlined, since a Route is made on the program's own stack too.
-[[gnu::noinline]] int open_library(std::string_view folder) {
-  const size_t size = std::min<size_t>(folder.size(), PATH_MAX);
-  auto* path = static_cast<char*>(__builtin_alloca(size + kLibraryName.size() + 1));
-  join(path, {folder.data(), size}, kLibraryName);
-  const OpenFile library(path);
+// Gives a descriptor or an error. Not inlined, since a Route is made on the program's own stack too.
+[[gnu::noinline]] long open_unless_going(std::string_view library) {
+  if (library.size() >= PATH_MAX) return -ENAMETOOLONG;
+  auto* path = static_cast<char*>(__builtin_alloca(library.size() + 1));
+  join(path, library, "");
+  const long file = sys(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY);
   struct stat status = {};
-  const bool is_going = library.descriptor() >= 0 &&
-                        sys(SYS_newfstatat, library.descriptor(), "", &status, AT_EMPTY_PATH) == 0 &&
-                        (status.st_mode & S_ISVTX) != 0;
-  return is_going ? -ENOENT : library.descriptor();
+  if (file < 0 || sys(SYS_newfstatat, file, "", &status, AT_EMPTY_PATH) != 0 ||
+      (status.st_mode & S_ISVTX) == 0)
+    return file;
+  sys(SYS_close, file);
+  return -ENOENT;
 }
 
-// Only the dynamic linker can expand a name such as $LIB, and exec may free a descriptor for it.
-bool is_out_of_reach(std::string_view folder) {
-  if (folder.find('$') != std::string_view::npos) return false;
-  const int result = open_library(folder);
-  return result < 0 && result != -EMFILE && result != -ENFILE;
-}
-
-// Otherwise the dynamic linker ignores a preloaded library that is named by its path.
-bool has_only_own_ids() {
-  return sys(SYS_getuid) == sys(SYS_geteuid) && sys(SYS_getgid) == sys(SYS_getegid);
-}
-
-char** copy_all_but(std::string_view name, std::span<char* const> variables, char** into) {
-  return std::ranges::remove_copy_if(variables, into,
-                                     [name](std::string_view text) { return text.starts_with(name); })
-      .out;
+bool is_within_reach(std::string_view library) {
+  return OpenFile(open_unless_going(library)).descriptor() >= 0;
 }
 
 }  // namespace
@@ -185,86 +179,114 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
 bool starts_guest(const char* path, char* const* environment) {
   constexpr int kNestedScripts = 2;
   const Settings settings = read_settings(environment);
-  if (settings.folder.empty() || settings.under_valgrind || !may_start_guest(environment)) return false;
+  if (settings.kind <= Preload::kPlace || !may_start_guest(environment)) return false;
   if (std::string_view(path).ends_with(kLoaderName)) return is_plain_executable(path);
-  return has_only_own_ids() && open_library(settings.folder) >= 0 && has_libc(path, kNestedScripts) &&
+  return is_within_reach(settings.library) && has_libc(path, kNestedScripts) && !gains_privileges(path) &&
          keeps_security_label(path);
 }
 
-void blank_library_in(char* preloads, bool (*can_write)(void*)) {
-  for (std::string_view rest = preloads; !rest.empty();) {
-    const std::string_view library = take_until(rest, " :");
-    char* const name = preloads + (library.data() - preloads);
-    if (!folder_of_library(library).empty() && (can_write == nullptr || can_write(name)))
-      std::fill_n(name, library.size(), ' ');
-  }
+bool asks_for_library(char* const* environment) {
+  return read_settings(environment).can_be_changed();
 }
 
-bool library_is_out_of_reach(char* const* environment) {
-  const Settings settings = read_settings(environment);
-  return !settings.folder.empty() && is_out_of_reach(settings.folder);
+bool seems_to_take_library(const char* path) {
+  if (!is_within_reach(own_library())) return false;
+  const OpenFile file(path);
+  Elf64_Ehdr header = {};
+  sys(SYS_pread64, file.descriptor(), &header, sizeof header, 0);
+  if (header.e_ident[0] == '#' && header.e_ident[1] == '!') return true;
+  if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) return false;
+  Elf64_Word type = PT_NULL;
+  for (size_t index = 0; index < header.e_phnum && type != PT_INTERP; ++index)
+    sys(SYS_pread64, file.descriptor(), &type, sizeof type, header.e_phoff + index * sizeof(Elf64_Phdr));
+  return type == PT_INTERP;
 }
 
-Route::Route(const char* path, char* const* environment) : path_(path), environment_(environment) {
+Route::Route(const char* path, char* const* environment, unsigned options)
+    : path_(path), environment_(environment) {
+  constexpr int kNestedScripts = 4;
   if (struct stat status = {}; path != nullptr && !is_regular(path, status)) return;
-  const Settings settings = read_settings(environment);
+  Settings settings = read_settings(environment);
   if (!settings.can_be_changed()) return;
   variables_ = settings.variables;
-  Need need = is_out_of_reach(settings.folder) ? Need::kNoLibrary : Need::kNothing;
-  if (need == Need::kNothing && path != nullptr) {
-    const ElfFile program(file_.emplace(path).descriptor());
-    is_script_ = !program.has_our_format() && !program.is_foreign();
-    need = is_script_ ? need_of_script(path, settings) : need_of(path, path, program, settings);
+  preloads_ = settings.preloads;
+  library_ = settings.library;
+  if (path == nullptr || library_.empty()) return;
+  settings.no_programs |= (options & kNoLoader) != 0;
+  const ElfFile program(file_.emplace(path).descriptor());
+  is_script_ = file_->descriptor() >= 0 && !program.has_our_format() && !program.is_foreign();
+  const Need need = is_script_ ? need_of_script(path, settings, (options & kTriesShell) != 0, kNestedScripts)
+                               : need_of(path, path, program, settings);
+  if (!need.loader || is_script_) file_.reset();
+  needs_loader_ = need.loader && is_within_reach(library_);
+  if (need.library) open_library(need.is_loader || (options & kByPath) != 0);
+}
+
+// Only the dynamic linker can expand a name such as $LIB. The library of an earlier release would leave a
+// descriptor open, and its name in the variable.
+void Route::open_library(bool by_path) {
+  if (library_.find('$') != std::string_view::npos) {
+    name_ = library_;
+    return;
   }
-  if (need == Need::kNoLibrary) preloads_ = settings.preloads;
-  if (need == Need::kLoader) folder_ = settings.folder;
-  if (need != Need::kLoader || is_script_) file_.reset();
-}
-
-Route::Route(char* const* environment) : path_(nullptr), environment_(environment) {
-  const Settings settings = read_settings(environment);
-  variables_ = settings.variables;
-  if (settings.can_be_changed()) preloads_ = settings.preloads;
-}
-
-Route Route::without_library(char* const* environment) {
-  return Route(environment);
+  const int file = library_file_.emplace(open_unless_going(library_)).descriptor();
+  if (file < 0) return;
+  if (by_path || !ElfFile(file).can_come_by_descriptor()) {
+    name_ = library_;
+  } else {
+    descriptor_name_ = name_for_linker(file);
+    name_ = descriptor_name_.view();
+  }
+  if (descriptor_name_.view().empty()) library_file_.reset();
 }
 
 size_t Route::space_needed() const {
-  constexpr size_t kNamesAndNumber = 128;
-  return (variables_ + 3) * sizeof(char*) + kNamesAndNumber + preloads_.size() +
-         (folder_.empty() ? 0 : folder_.size() + std::string_view(path_).size());
+  constexpr size_t kNamesAndNumbers = 192;
+  return (variables_ + 3) * sizeof(char*) + kNamesAndNumbers + preloads_.size() + library_.size() +
+         (needs_loader_ ? library_.size() + std::string_view(path_).size() : 0);
+}
+
+// Puts `library`, which may be empty, in the first of its places. The new variable is built at `text`.
+// Returns the end of the list.
+char** Route::copy_variables(char** into, char* text, std::string_view library) const {
+  char* end = text;
+  for (std::string_view rest = preloads_; !rest.empty();) {
+    std::string_view item = take_preload(rest);
+    if (kind_of_preload(item) != Preload::kAnother) item = std::exchange(library, {});
+    if (!item.empty()) end = join(end, end == text ? kPreload : ":", item) - 1;
+  }
+  for (char* variable : std::span(environment_, variables_)) {
+    const std::string_view whole = variable;
+    if (whole.starts_with(kPreload)) {
+      if (std::exchange(end, text) != text) *into++ = text;
+    } else if (!needs_loader_ || !whole.starts_with(kDescriptorVariable)) {
+      *into++ = variable;
+    }
+  }
+  *into = nullptr;
+  return into;
 }
 
 // The file may be removed or replaced as soon as exec has succeeded, so the loader gets it open.
 Route::Detour Route::prepare_detour(void* space) const {
   auto** environment = static_cast<char**>(space);
   char* loader = reinterpret_cast<char*>(environment + variables_ + 3);
-  char* text = join(loader, folder_, kLoaderName);
-  char** next = copy_all_but(kDescriptorVariable, {environment_, variables_}, environment);
-  *next++ = text;
-  text = join(text, is_script_ ? kScriptVariable : kProgramVariable, path_);
-  if (file_ && sys(SYS_fcntl, file_->descriptor(), F_SETFD, 0) == 0) {
-    *next++ = text;
-    join(text, kDescriptorVariable, (Text<16>() << file_->descriptor()).view());
-  }
+  char* program = join(loader, {library_.data(), library_.size() - kLibraryName.size()}, kLoaderName);
+  char* descriptor = join(program, is_script_ ? kScriptVariable : kProgramVariable, path_);
+  const int file = file_ ? file_->descriptor() : -1;
+  char* preloads = join(descriptor, kDescriptorVariable, (Text<16>() << file).view());
+  char** next = copy_variables(environment, preloads, library_);
+  *next++ = program;
+  if (file >= 0 && sys(SYS_fcntl, file, F_SETFD, 0) == 0) *next++ = descriptor;
   *next = nullptr;
   return {loader, environment};
 }
 
-char* const* Route::leave_out_library(void* space) const {
+char* const* Route::prepare_start(void* space) const {
   auto** environment = static_cast<char**>(space);
-  char** next = copy_all_but(kPreload, {environment_, variables_}, environment);
-  char* const variable = reinterpret_cast<char*>(environment + variables_ + 1);
-  char* end = variable;
-  for (std::string_view rest = preloads_; !rest.empty();) {
-    const std::string_view library = take_until(rest, " :");
-    if (!library.empty() && folder_of_library(library).empty())
-      end = join(end, end == variable ? kPreload : ":", library) - 1;
-  }
-  if (end != variable) *next++ = variable;
-  *next = nullptr;
+  if (file_) sys(SYS_fcntl, file_->descriptor(), F_SETFD, FD_CLOEXEC);  // the loader has failed
+  const bool is_named = !library_file_ || sys(SYS_fcntl, library_file_->descriptor(), F_SETFD, 0) == 0;
+  copy_variables(environment, reinterpret_cast<char*>(environment + variables_ + 1), is_named ? name_ : "");
   return environment;
 }
 

@@ -1,9 +1,11 @@
 #include "front/common/sandbox.hpp"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -41,16 +43,32 @@ int number_in(std::string_view digits) {
   return number;
 }
 
+struct Ids {
+  uint32_t real = 0;
+  uint32_t effective = 0;
+
+  void read(std::string_view list) {
+    for (uint32_t* id : {&real, &effective}) {
+      const std::string_view digits = take_until(list, "\t");
+      std::from_chars(digits.begin(), digits.end(), *id);
+    }
+  }
+};
+
 // The parts of a process's status file that matter here.
 struct Status {
   bool has_one_thread = false;
   int filters = -1;  // if it cannot be told
+  Ids user;
+  Ids group;
 
   Status() {
     for (Lines lines("/proc/self/status"); lines.next();) {
       std::string_view value = lines.text();
       const std::string_view name = take_until(value, "\t");
       if (name == "Name:") filters = 0;  // for a kernel that was built without seccomp
+      if (name == "Uid:") user.read(value);
+      if (name == "Gid:") group.read(value);
       if (name == "Threads:") has_one_thread = value == "1";
       if (name == "Seccomp_filters:") filters = number_in(value);
     }
@@ -209,6 +227,17 @@ bool has_one_thread() {
 
 bool filter_allows_guest() {
   return judge_filter() != Verdict::kForbids && may_read_counter();
+}
+
+bool gains_privileges(const char* program) {
+  struct stat file = {};
+  sys(SYS_newfstatat, AT_FDCWD, program, &file, 0);
+  const Status own;
+  if (((file.st_mode & S_ISUID) != 0 ? file.st_uid : own.user.effective) != own.user.real ||
+      ((file.st_mode & S_ISGID) != 0 ? file.st_gid : own.group.effective) != own.group.real)
+    return true;
+  const bool may_ask = own.filters == 0 || (covers(assurance, own) && verdict > Verdict::kForbids);
+  return own.user.real != 0 && may_ask && sys(SYS_getxattr, program, "security.capability", 0, 0) >= 0;
 }
 
 // A profile may forbid reading the label. SELinux says "kernel" until a policy has been loaded.

@@ -32,6 +32,10 @@ bool has_one_thread();
 // answer is kept. False also while the thread may not read the time-stamp counter.
 bool filter_allows_guest();
 
+// Whether this file would run with ids or capabilities that are not its user's. Its dynamic linker then
+// ignores LD_PRELOAD. Under a filter that has not been tried, the file's capabilities are not looked at.
+bool gains_privileges(const char* program);
+
 // Whether executing this file would leave the process under the same AppArmor profile or SELinux label. The
 // kernel chooses those by the file that it executes, so a program that has its own cannot be started through
 // the loader. False also if that cannot be told.

@@ -198,7 +198,7 @@ void stand_aside(bool filters_all_threads) {
   const guest::Locked locked(aside_lock);
   thread.is_asleep = false;
   if (nearwire_stands_aside) return;
-  look_for_library_once_more();
+  can_look_for_library = false;
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);
   guest::evict_other_threads(filters_all_threads);

@@ -1,7 +1,7 @@
 #include "front/entry/spare_stacks.hpp"
 
+#include "front/common/maps_line.hpp"
 #include "front/common/system.hpp"
-#include "front/rewriter/maps_line.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::front {

@@ -8,6 +8,7 @@
 
 #include "front/common/route.hpp"
 #include "front/common/text.hpp"
+#include "front/entry/reach.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 
@@ -25,6 +26,10 @@ NEARWIRE_HIDDEN hidden_fexecve{"fexecve"};
 
 enum class Lookup { kPath, kName };
 
+unsigned options_for(Lookup lookup) {
+  return (lookup == Lookup::kName ? Route::kTriesShell : 0U) | (can_look_for_library ? 0U : Route::kNoLoader);
+}
+
 int execute(Hidden& hidden, Lookup lookup, const char* program, char* const* arguments,
             char* const* environment) {
   start_library();
@@ -38,7 +43,7 @@ int execute(Hidden& hidden, Lookup lookup, const char* program, char* const* arg
   std::optional<FoundInPath> found;
   const Route route(
       lookup == Lookup::kName ? found.emplace(program, value_in(environ, "PATH=")).path() : program,
-      environment);
+      environment, options_for(lookup));
   route.try_loader(start);
   return route.without_loader(start_program);
 }
@@ -82,7 +87,7 @@ NEARWIRE_EXPORT(fexecve, (int file, char* const* arguments, char* const* environ
   };
   if (must_leave_out_library(environment)) return Route::without_library(environment).without_loader(start);
   if (!must_route_programs()) return start(environment);
-  return Route(PathOfFile(file).path(), environment).without_loader(start);
+  return Route(PathOfFile(file).path(), environment, Route::kNoLoader).without_loader(start);
 }
 
 #define NEARWIRE_EXPORT_LIST(name, hidden, lookup, has_environment)                         \

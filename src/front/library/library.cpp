@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "front/common/maps_line.hpp"
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
@@ -16,7 +17,6 @@
 #include "front/library/objects.hpp"
 #include "front/rewriter/changed_pages.hpp"
 #include "front/rewriter/generated_code.hpp"
-#include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "guest/process/exec.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -36,6 +36,9 @@ extern "C" {
 [[gnu::visibility("hidden")]] long nearwire_thread_offset;
 }
 
+// ElfFile::can_come_by_descriptor looks for this section.
+asm(R"(.pushsection nearwire_by_descriptor, "aR"; .byte 0; .popsection)");
+
 // PHP's compiler, if the program is linked with it. See `loads_unseen_code`.
 extern "C" [[gnu::weak, gnu::visibility("default")]] const char zend_jit_status;
 
@@ -53,6 +56,7 @@ namespace {
 guest::Atomic<bool> is_decided;
 bool catches_all_calls;
 bool has_started;
+bool has_taken_library;
 bool routes_programs = true;  // see must_route_programs
 
 const uint8_t* address_of(const dl_phdr_info& object, const Elf64_Phdr& segment) {
@@ -194,25 +198,35 @@ bool is_under_valgrind() {
   return answer != 0;
 }
 
+// Debuggers and unwinders open a library by the linker's name for it, which may be a closed descriptor's.
 // A program's own options for AddressSanitizer hide this library's. But the sanitizer overlooks a library
 // with no name.
-void make_way_for_sanitizer() {
+void correct_own_name() {
   const auto* volatile chosen = reinterpret_cast<const void*>(&__asan_default_options);
-  if (!is_glibc() || chosen == reinterpret_cast<const void*>(&nearwire_asan_options)) return;
-  for (link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
-    if (object->l_ld == _DYNAMIC) object->l_name = const_cast<char*>("");
+  const bool hides = is_glibc() && chosen != reinterpret_cast<const void*>(&nearwire_asan_options);
+  const r_debug* list = &_dl_debug_addr != nullptr ? _dl_debug_addr : &_r_debug;
+  if (list == nullptr || (!hides && *own_library() == 0)) return;
+  for (link_map* object = list->r_map; object != nullptr; object = object->l_next) {
+    if (object->l_ld == _DYNAMIC) object->l_name = const_cast<char*>(hides ? "" : own_library());
   }
+  // A debugger reads the list again at this empty function.
+  if (list->r_brk != 0) guest::pointer<void()>(guest::word(list->r_brk))();
 }
 
 void start_with(char** environment) {
+  // A trigger may come before there is an environment.
+  if (!has_taken_library) {
+    has_taken_library = environment != nullptr;
+    take_library_from(environment);
+    correct_own_name();
+  }
   if (std::exchange(has_started, true)) return;
-  make_way_for_sanitizer();
   if (!find_libc()) return stay_out();
   find_hidden_functions();
   if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
   note_assurance(environment);
-  start_minding_reach(environment, may_start_guest());
-  if (!can_look_for_library()) return stay_out();
+  can_look_for_library = may_start_guest();
+  if (!can_look_for_library) return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
@@ -242,17 +256,13 @@ bool is_undecided() {
 }
 
 bool must_route_programs() {
-  return routes_programs;
+  return routes_programs || !can_look_for_library;
 }
 
 bool must_leave_out_library(char* const* environment) {
-  if (can_look_for_library()) return false;
+  if (can_look_for_library) return false;
   const char* trial = value_in(environment, kTrialVariable);
-  return !may_pass_library_on(trial != nullptr ? trial : "");
-}
-
-char* const* programs_environment() {
-  return &environ != nullptr ? environ : nullptr;
+  return trial == nullptr || std::string_view(trial) != "yes";
 }
 
 void stay_out() {

@@ -22,7 +22,7 @@ bool is_undecided();
 // They never will be, and the library makes no system call of its own from now on.
 void stay_out();
 
-// Whether a Go or static program that is executed would miss the loader, unless the library sees to it.
+// Whether a program that is executed would get no Route, unless the library's functions see to it.
 bool must_route_programs();
 
 // Whether a program with this environment must be executed without the library, as entry/reach.hpp says.

@@ -21,6 +21,9 @@
 #pragma weak __errno_location
 // Only glibc has this one.
 #pragma weak _r_debug
+// Only musl has this one.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" [[gnu::weak, gnu::visibility("default")]] r_debug* _dl_debug_addr;
 
 namespace nearwire::front {
 

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 
 #include <csignal>
+#include <optional>
 
 #include "front/common/route.hpp"
 #include "front/common/system.hpp"
@@ -60,7 +61,7 @@ bool notifies_by_thread(const long* arguments) {
 bool call_needs_guest(const long* arguments) {
   const long number = arguments[0];
   if (guest::installs_filter({number, {arguments[1], arguments[2], arguments[3]}})) {
-    look_for_library_once_more();
+    can_look_for_library = false;
     stay_out();
   }
   switch (number) {
@@ -89,45 +90,29 @@ bool prctl_needs_guest(const long* arguments) {
 }
 
 // Only the child can choose the Route, once it has carried out its file actions.
-bool spawns_by_path(const long* arguments) {
-  return !Route(guest::pointer<const char>(arguments[1]), guest::pointer<char* const>(arguments[5]))
-              .is_direct();
+bool spawns_with_library(const long* arguments) {
+  return asks_for_library(guest::pointer<char* const>(arguments[5]));
 }
 
-bool spawns_by_name(const long* arguments) {
-  if (arguments[1] == 0) return false;
-  const FoundInPath found(guest::pointer<const char>(arguments[1]), value_in(environ, "PATH="));
-  return !Route(found.path(), guest::pointer<char* const>(arguments[5])).is_direct();
+// A process with a filter has no child that could.
+template <Hidden& hidden, bool kByName>
+int spawn_under_filter(pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
+                       const posix_spawnattr_t* attributes, char* const* arguments,
+                       char* const* environment) {
+  const auto start = [&](char* const* variables) {
+    return reinterpret_cast<decltype(&posix_spawn)>(hidden.get())(child, program, actions, attributes,
+                                                                  arguments, variables);
+  };
+  if (program == nullptr || must_leave_out_library(environment))
+    return Route::without_library(environment).without_loader(start);
+  std::optional<FoundInPath> found;
+  const char* path = kByName ? found.emplace(program, value_in(environ, "PATH=")).path() : program;
+  return Route(path, environment, Route::kNoLoader | Route::kByPath).without_loader(start);
 }
 
-template <long kNumber>
-void* watch_root(const long* arguments) {
-  if (changes_root({kNumber, {arguments[0], arguments[1]}})) before_root_changes();
-  return nullptr;
-}
-
-void* watch_call(const long* arguments) {
-  if (changes_root({arguments[0], {arguments[1], arguments[2]}})) before_root_changes();
-  return nullptr;
-}
-
-template <Hidden& hidden>
-void* watch_spawn(const long* given) {
-  constexpr decltype(&posix_spawn) kSpawnWithoutLibrary =
-      [](pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
-         const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment) {
-        return Route::without_library(environment).without_loader([&](char* const* variables) {
-          return reinterpret_cast<decltype(&posix_spawn)>(hidden.get())(child, program, actions, attributes,
-                                                                        arguments, variables);
-        });
-      };
-  return must_leave_out_library(guest::pointer<char* const>(given[5]))
-             ? reinterpret_cast<void*>(kSpawnWithoutLibrary)
-             : nullptr;
-}
-
-bool never(const long* /*arguments*/) {
-  return false;
+template <Hidden& hidden, bool kByName>
+void* watch_spawn(const long* /*arguments*/) {
+  return can_look_for_library ? nullptr : reinterpret_cast<void*>(spawn_under_filter<hidden, kByName>);
 }
 
 bool note_vfork(const long* /*arguments*/) {
@@ -154,9 +139,7 @@ extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
     catch_all_calls();
   if (void* other = trigger.watch != nullptr ? trigger.watch(arguments) : nullptr) return other;
   void* hidden = trigger.hidden->get();
-  // Some programs make all their futex calls through `syscall`.
-  const bool is_watched = trigger.watch == watch_call ? !can_look_for_library() : trigger.watch != nullptr;
-  if (!is_undecided() && !is_watched && hidden == trigger.hidden->address) trigger.next = hidden;
+  if (!is_undecided() && trigger.watch == nullptr && hidden == trigger.hidden->address) trigger.next = hidden;
   return hidden;
 }
 
@@ -190,9 +173,12 @@ NEARWIRE_TRIGGER(thrd_create, always);
 NEARWIRE_TRIGGER(clone, always);
 NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
 
-// Programs that must not be executed just as they are.
-NEARWIRE_TRIGGER(posix_spawn, spawns_by_path, watch_spawn<hidden_posix_spawn>);
-NEARWIRE_TRIGGER(posix_spawnp, spawns_by_name, watch_spawn<hidden_posix_spawnp>);
+// Programs that libc executes by calls of its own.
+NEARWIRE_TRIGGER(posix_spawn, spawns_with_library, watch_spawn<hidden_posix_spawn, false>);
+NEARWIRE_TRIGGER(posix_spawnp, spawns_with_library, watch_spawn<hidden_posix_spawnp, true>);
+NEARWIRE_TRIGGER(system, always);
+NEARWIRE_TRIGGER(popen, always);
+NEARWIRE_TRIGGER(execveat, always);
 
 // Sockets, and the sets that may come to watch them.
 NEARWIRE_TRIGGER(socket, makes_tcp_socket);
@@ -207,11 +193,10 @@ NEARWIRE_TRIGGER(epoll_create1, always);
 // Code that would miss the triggers.
 NEARWIRE_TRIGGER(dlopen, loads_unseen_code);
 NEARWIRE_TRIGGER(dlmopen, always);
-NEARWIRE_TRIGGER(syscall, call_needs_guest, watch_call);
+NEARWIRE_TRIGGER(syscall, call_needs_guest);
 
 // After this, /proc and the libraries' files may be out of reach.
-NEARWIRE_TRIGGER(chroot, always, watch_root<SYS_chroot>);
-NEARWIRE_TRIGGER(setns, never, watch_root<SYS_setns>);
+NEARWIRE_TRIGGER(chroot, always);
 
 // What makes redirecting unsafe.
 NEARWIRE_TRIGGER(prctl, prctl_needs_guest);

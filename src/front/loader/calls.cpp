@@ -3,7 +3,6 @@
 
 #include <asm/prctl.h>
 
-#include "front/entry/reach.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
 #include "front/loader/own_filter.hpp"
@@ -35,7 +34,7 @@ bool can_follow_thread(long /*storage*/) {
 }
 
 Entry entry_for(long number) {
-  const bool confines = number == SYS_prctl || number == SYS_seccomp || changes_root({number, {}});
+  const bool confines = number == SYS_prctl || number == SYS_seccomp;
   return takes_path(number) || confines ? Entry::kPath : common_entry_for(number);
 }
 
@@ -48,7 +47,6 @@ Entry entry_for(Code code, const Site& site) {
 extern "C" long nearwire_handle_aside(guest::Call& call) {
   call.number = static_cast<uint32_t>(call.number);
   if (guest::installs_filter(call)) note_filter(call);
-  if (changes_root(call)) before_root_changes();
   return takes_path(call.number) ? disguise_under_filter(call) : guest::kPass;
 }
 

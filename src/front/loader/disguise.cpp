@@ -160,11 +160,14 @@ void for_each_value_of(std::string_view name, char* const* environment, Visit vi
 }
 
 // In place, since a goroutine's stack has no room for a copy.
-void mind_library(char* const* environment) {
-  const char* trial = "";
+void mind_library(const char* path, char* const* environment) {
+  std::string_view trial;
   for_each_value_of(kTrialVariable, environment, [&trial](const char* value) { trial = value; });
-  if (may_pass_library_on(trial)) return;
-  for_each_value_of(kPreload, environment, [](char* value) { blank_library_in(value, try_to_overwrite); });
+  const bool gets_library = trial == "yes" && seems_to_take_library(path);
+  for_each_value_of(kPreload, environment, [gets_library](char* value) {
+    blank_library_in(value, try_to_overwrite);
+    if (gets_library) name_library_in(value, try_to_overwrite);
+  });
 }
 
 }  // namespace
@@ -198,9 +201,9 @@ std::optional<long> disguise(const guest::Call& call) {
 }
 
 long disguise_under_filter(const guest::Call& call) {
-  if (!can_look_for_library() && (call.number == SYS_execve || call.number == SYS_execveat))
-    mind_library(guest::pointer<char* const>(call.arg[path_argument(call.number) + 2]));
   const auto* path = guest::pointer<const char>(call.arg[path_argument(call.number)]);
+  if (!can_look_for_library && (call.number == SYS_execve || call.number == SYS_execveat))
+    mind_library(path, guest::pointer<char* const>(call.arg[path_argument(call.number) + 2]));
   if (!follows_link(call) || !spells_own_file(text_at(path, page_can_be_read))) return guest::kPass;
   const long result = guest::make(with_path(call, link_to_program.text()));
   return result == -EPERM ? guest::make(with_path(call, first_path.text())) : result;

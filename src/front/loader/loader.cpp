@@ -17,7 +17,6 @@
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/calls.hpp"
-#include "front/entry/reach.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
 #include "front/loader/image.hpp"
@@ -34,8 +33,6 @@ namespace nearwire::front {
 namespace {
 
 constexpr int kCannotExecute = 126;
-
-char* const* first_environment;
 
 // The loader has only relative relocations, and no dynamic linker to apply them.
 void relocate_loader() {
@@ -172,8 +169,6 @@ Loaded load(const OpenFile& file, const char* path, const char* executed, FirstS
 // only a guest can read, so one is started to hand them back.
 [[noreturn]] void execute_plainly(const char* path, int file, const FirstStack& stack) {
   guest::start(stack.environment());
-  if (const char* preloads = value_in(stack.environment(), kPreload))
-    blank_library_in(const_cast<char*>(preloads));
   guest::dispatch(guest::call_of(SYS_execve, path, stack.arguments(), stack.environment()));
   guest::dispatch({SYS_execveat,
                    {file, guest::word(""), guest::word(stack.arguments()), guest::word(stack.environment()),
@@ -204,10 +199,6 @@ Loaded load(const OpenFile& file, const char* path, const char* executed, FirstS
 
 }  // namespace
 
-char* const* programs_environment() {
-  return first_environment;
-}
-
 // Returns the address to jump to.
 extern "C" uintptr_t nearwire_load(long* first_stack) {
   relocate_loader();
@@ -218,8 +209,7 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   const guest::HoldingSignals holding(thread);
   note_assurance(stack.environment());
   static_cast<void>(filter_allows_guest());  // homes need its verdict
-  first_environment = stack.environment();
-  start_minding_reach(first_environment, true);
+  take_library_from(stack.environment());
   const bool catches_calls = start_catching_calls();
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);

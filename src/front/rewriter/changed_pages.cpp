@@ -1,7 +1,7 @@
 #include "front/rewriter/changed_pages.hpp"
 
+#include "front/common/maps_line.hpp"
 #include "front/common/text.hpp"
-#include "front/rewriter/maps_line.hpp"
 #include "guest/sys/fault_signals.hpp"
 
 namespace nearwire::front {

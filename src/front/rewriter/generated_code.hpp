@@ -5,7 +5,7 @@
 // themselves. Under the kernel's hook it is also allowed to a process that has a hidden generator.
 #pragma once
 
-#include "front/rewriter/maps_line.hpp"
+#include "front/common/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/unwinding.hpp"
 #include "guest/sys/call.hpp"

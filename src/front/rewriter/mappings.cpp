@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "front/common/maps_line.hpp"
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/rewriter/changed_pages.hpp"
 #include "front/rewriter/generated_code.hpp"
-#include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"

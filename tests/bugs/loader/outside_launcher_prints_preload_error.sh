@@ -19,7 +19,7 @@ compare_greetings env NEARWIRE_FRONT_END=libc ./static c
 [[ $(run vm1 -- ./static f "$nw" run -- ./dynamic - ./static c /bin/echo 220 ready) == "220 ready"* ]] ||
   { echo "a launcher that has inherited its filter passes the library on"; result=11; }
 for launcher in static dynamic; do
-  [[ $(run vm1 -- ./$launcher fv /usr/bin/printenv LD_PRELOAD) == */libnearwire.so* ]] ||
+  [[ $(run vm1 -- ./$launcher fv /bin/cat /proc/self/maps) == */libnearwire.so* ]] ||
     { echo "a $launcher launcher that vouches for its filter loses the library"; result=11; }
 done
 exit $result
