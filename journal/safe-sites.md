@@ -36,7 +36,7 @@ unreadable, replaced since its start, or without section headers; and one with `
 
 ## What is still unseen
 
-A jump to an address that code has searched for or has [computed far from the jump](bugs/summed_jump_to_a_call_skips_ring_bytes.md), tables of over 16,384 cases, and probes in the middle of a function.
+A jump to an address that code has searched for or has [computed far from the jump](bugs/summed_jump_to_a_call_skips_ring_bytes.md), and probes in the middle of a function.
 
 ## Tests that changed
 

@@ -1,13 +1,19 @@
 // Finds the addresses near each site that a thread can reach other than from the instruction before.
 //
 // Any bytes that look like a branch or an address are taken for one, since a mistake only costs a site some
-// room. An address that code computes is suspected only where the sum is plain to see.
+// room. jumps.hpp judges the addresses that a site's own function computes. Those that other code
+// computes are suspected only where the sum is plain to see.
+#include <utility>
+
 #include "front/common/byte_search.hpp"
 #include "front/common/instruction.hpp"
+#include "front/common/jumps.hpp"
 #include "front/common/sites.hpp"
 
 namespace nearwire::front {
 namespace {
+
+using Flow = Instruction::Flow;
 
 // The bytes just before the 32-bit distance of a `call`, a `jmp`, a conditional jump and a `lea`.
 constexpr auto kRelativeAddresses = [](const uint8_t* at) {
@@ -15,32 +21,71 @@ constexpr auto kRelativeAddresses = [](const uint8_t* at) {
          (has_byte(at, 0, 0x8d) & has_byte(at, 1, 0x05, 0xc7));
 };
 
-// To each side of a site that the unwind table lacks.
-constexpr uint32_t kGuessedFunction = 512;
+// The byte before the constant of a move to a register.
+constexpr auto kMovedConstants = [](const uint8_t* at) {
+  return has_byte(at, 1, 0xb8, 0xf8) | (has_byte(at, 0, 0xc7) & has_byte(at, 1, 0xc0, 0xf8));
+};
+
+// How near a site with no unwind table an address must be, for a sum in other code to count.
+constexpr uint32_t kNear = 512;
 
 // Nothing shows where a table of jumps ends, so this bounds the time that is spent on those that follow it.
+// The tables of a site's own function are read to their ends.
 constexpr size_t kMostCases = 16384;
 
-template <typename T>
-T value_at(Code bytes, size_t offset) {
-  T value;
-  __builtin_memcpy(&value, &bytes[offset], sizeof value);
-  return value;
+constexpr uint32_t kNoCall = UINT32_MAX;
+
+// Calls `visit(opcode, offset, end, target)`.
+template <typename Visit>
+void for_each_relative_address(Code code, Visit visit) {
+  for_each_match(code, kRelativeAddresses, [&](uint32_t offset) {
+    const uint8_t opcode = code[offset];
+    const uint64_t end = offset + ((opcode & 0xfe) == 0xe8 ? 1 : 2) + sizeof(int32_t);
+    if (end <= code.size()) visit(opcode, offset, end, end + value_at<int32_t>(code, end - sizeof(int32_t)));
+  });
 }
 
-// Whether it has an address within itself, and an indirect jump. `address` is its own, or 0 if that can vary.
-bool may_compute_jumps(Code function, uint64_t address) {
-  const auto is_label = [function](uint64_t offset) { return offset > 0 && offset < function.size(); };
-  bool has_label = false;
-  bool has_jump = false;
-  for (size_t at = 2; at <= function.size(); ++at) {
-    has_jump |= function[at - 2] == 0xff && (function[at - 1] & 0x38) == 0x20;
-    if (at + sizeof(int32_t) > function.size()) continue;
-    const auto value = value_at<int32_t>(function, at);
-    const bool is_lea = function[at - 2] == 0x8d && (function[at - 1] & 0xc7) == 0x05;
-    has_label |= is_lea ? is_label(at + sizeof value + value) : address != 0 && is_label(value - address);
+// Symbols, pointers and the other tables of jumps. A file that can be loaded anywhere has a relocation for
+// each pointer, and addresses so small that its constants would often pass for them.
+template <typename Visit>
+void for_each_stored_address(const FileImage& file, Visit visit) {
+  const bool is_fixed = file.headers->header().e_type == ET_EXEC;
+  bool has_bare_relocations = false;  // which leave each address in its pointer
+  Elf64_Shdr section = {};
+  for (size_t index = 0; file.headers->read_section(index, section); ++index)
+    has_bare_relocations |= section.sh_type == SHT_RELR || section.sh_type == SHT_REL;
+  for (size_t index = 0; file.headers->read_section(index, section); ++index) {
+    const bool holds_addresses = is_fixed || section.sh_type == SHT_RELA || section.sh_type == SHT_DYNSYM ||
+                                 (has_bare_relocations && (section.sh_flags & SHF_WRITE) != 0);
+    if (!holds_addresses || (section.sh_flags & SHF_ALLOC) == 0 || section.sh_type == SHT_NOBITS) continue;
+    const Code rest = file.loaded_from(section.sh_addr);
+    const Code words = rest.first(std::min(rest.size(), section.sh_size));
+    for (size_t at = -section.sh_addr % sizeof(uint64_t); at + sizeof(uint64_t) <= words.size();
+         at += sizeof(uint64_t))
+      visit(value_at<uint64_t>(words, at));
   }
-  return has_label && has_jump;
+}
+
+// Whether plain instructions lead from `at` to one of the offsets. A branch forwards may go over a return.
+bool leads_to_any(std::span<const uint32_t> offsets, Code bytes, uint64_t at) {
+  constexpr uint64_t kLongestRoutine = 4096;
+  const auto first = std::ranges::lower_bound(offsets, at);
+  if (first == offsets.end() || *first - at > kLongestRoutine) return false;
+  uint64_t ahead = 0;
+  while (at < *first) {
+    const Instruction next = decode(&bytes[at], bytes.data() + bytes.size());
+    const bool exchanges =
+        (bytes[at + std::max(next.length, uint8_t{1}) - 1] & 0xf8) == 0x90 && next.length <= 2;  // with rax
+    if (next.length == 0 || (next.odd && !exchanges)) return false;
+    at += next.length;
+    const bool branches = next.flow == Flow::kJump || next.flow == Flow::kConditional;
+    if (branches && next.immediate >= 0 && at + next.immediate <= *first)
+      ahead = std::max(ahead, at + next.immediate);
+    if (next.flow != Flow::kJump && next.flow != Flow::kReturn) continue;
+    if (ahead < at) return false;
+    at = ahead;
+  }
+  return at == *first;
 }
 
 // Whether these instructions soon jump through a register that they have just added to. `begins_with_sum` if
@@ -94,6 +139,24 @@ Code FileImage::loaded_from(uint64_t address) const {
   return {};
 }
 
+bool is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code, const FileImage& file) {
+  const uint64_t first = file.address_of(constants.data());
+  const uint64_t base = file.address_of(code.data());
+  bool is_found = false;
+  const auto look_from = [&](uint64_t address) {
+    is_found =
+        is_found || (address - first < constants.size() && leads_to_any(offsets, constants, address - first));
+  };
+  for_each_relative_address(code,
+                            [&](uint8_t, uint32_t, uint64_t, uint64_t target) { look_from(base + target); });
+  for_each_stored_address(file, look_from);
+  if (file.headers->header().e_type != ET_EXEC) return is_found;
+  for_each_match(code, kMovedConstants, [&](uint32_t offset) {
+    if (offset + 2 + sizeof(uint32_t) <= code.size()) look_from(value_at<uint32_t>(code, offset + 2));
+  });
+  return is_found;
+}
+
 bool Sites::mark_landing(uint64_t offset, bool may_begin_function) {
   if (offset >= code_.size()) return false;
   const std::span sites = all();
@@ -116,8 +179,12 @@ void Sites::mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum) {
   const std::span sites = all();
   auto site = std::ranges::lower_bound(sites, offset, {}, &Site::offset);
   const auto landings_of = [&](auto each) -> Landings& { return landings_[each - sites.begin()]; };
-  while (site != sites.begin() && landings_of(site - 1).end > offset) --site;
-  for (; site != sites.end() && landings_of(site).begin <= offset; ++site)
+  const auto is_near = [&](auto each) {
+    const Function& function = landings_of(each).function;
+    return function.is_exact ? function.parts[0].holds(offset) : offset + kNear - each->offset < 2UL * kNear;
+  };
+  while (site != sites.begin() && is_near(site - 1)) --site;
+  for (; site != sites.end() && is_near(site); ++site)
     landings_of(site).are_computed |= jumps_to_sum(code_.subspan(next), begins_with_sum);
 }
 
@@ -126,8 +193,13 @@ void Sites::mark_addresses_in_code(const FileImage& file) {
   if (file.headers->header().e_type != ET_EXEC) return;
   const uint64_t base = file.address_of(code_.data());
   uint64_t at = 3;  // the bytes before it show the instruction
-  for (const Landings& landings : std::span(landings_, count_)) {
-    for (at = std::max<uint64_t>(at, landings.begin); at < landings.end && at + 4 <= code_.size(); ++at) {
+  for (size_t index = 0; index < count_; ++index) {
+    const Function& function = landings_[index].function;
+    const uint32_t offset = all()[index].offset;
+    const uint32_t near = function.is_exact ? 0 : kNear;
+    const uint32_t begin = std::min(function.parts[0].begin, offset - std::min(offset, near));
+    const uint32_t end = std::max(function.parts[0].end, offset + near);
+    for (at = std::max<uint64_t>(at, begin); at < end && at + 4 <= code_.size(); ++at) {
       const uint64_t target = value_at<uint32_t>(code_, at) - base;
       if (target >= code_.size()) continue;
       const uint8_t* before = &code_[at - 3];
@@ -142,80 +214,106 @@ void Sites::mark_addresses_in_code(const FileImage& file) {
 }
 
 // Position-independent code keeps the cases of a switch as distances from their table.
-void Sites::mark_cases(Code table, uint64_t offset) {
-  for (size_t index = 0; index < std::min(table.size() / sizeof(int32_t), kMostCases); ++index) {
+void Sites::mark_cases(Code table, uint64_t offset, size_t most) {
+  for (size_t index = 0; index < std::min(table.size() / sizeof(int32_t), most); ++index) {
     if (!mark_landing(offset + value_at<int32_t>(table, index * sizeof(int32_t)), false)) return;
   }
 }
 
-void Sites::mark_landings(const FileImage& file) {
-  const uint64_t base = file.address_of(code_.data());
-  for (size_t index = 0; index < count_; ++index) {
-    const uint32_t offset = all()[index].offset;
-    landings_[index].begin = offset - std::min(offset, kGuessedFunction);
-    landings_[index].end = offset + kGuessedFunction;
-  }
-  if (file.headers != nullptr) mark_computed_jumps(file);
-  for_each_match(code_, kRelativeAddresses, [&](uint32_t offset) {
-    const uint8_t opcode = code_[offset];
-    const uint64_t end = offset + ((opcode & 0xfe) == 0xe8 ? 1 : 2) + sizeof(int32_t);
-    if (end > code_.size()) return;
-    const uint64_t target = end + value_at<int32_t>(code_, end - sizeof(int32_t));
-    mark_landing(target, opcode == 0xe8 || opcode == 0x8d);
-    if (opcode == 0x8d || (opcode == 0xe8 && target == end)) mark_sum(target, end, false);
-    if (opcode == 0x8d && (base + target) % sizeof(int32_t) == 0)
-      mark_cases(file.loaded_from(base + target), target);
-  });
-  if (file.headers == nullptr) return;
-  mark_stored_addresses(file);
-  mark_addresses_in_code(file);
+// A function begins or ends at `offset`, provided that there is an instruction at `call`.
+void Sites::mark_boundary(uint64_t offset, uint32_t call) {
+  if (offset >= code_.size()) return;
+  const size_t above = std::ranges::lower_bound(all(), offset, {}, &Site::offset) - all().begin();
+  const auto is_cut = [&](size_t index) {
+    if (index >= count_ || landings_[index].function.is_exact) return false;
+    const Stretch& guess = landings_[index].function.parts[0];
+    return guess.begin < offset && offset < guess.end;
+  };
+  if ((!is_cut(above) && !is_cut(above - 1)) || (call != kNoCall && !is_instruction_at(call))) return;
+  for (size_t index = above; is_cut(index); ++index) landings_[index].function.parts[0].begin = offset;
+  for (size_t index = above - 1; is_cut(index); --index) landings_[index].function.parts[0].end = offset;
 }
 
-// A function that takes the address of one of its labels may add anything to it, and jump there. The unwind
-// table gives each function's bounds: a record has its length, a zero if it is no function's, a distance and
-// a size.
-void Sites::mark_computed_jumps(const FileImage& file) {
+void Sites::mark_landings(const FileImage& file) {
+  constexpr uint64_t kInnerCall = 16;  // a retpoline's, or one that only takes its own address
+  const uint64_t base = file.address_of(code_.data());
+  for (Landings& landings : std::span(landings_, count_))
+    landings.function.parts[0].end = static_cast<uint32_t>(code_.size());
+  if (file.headers != nullptr) read_unwind_table(file);
+  const bool has_guesses = !std::all_of(landings_, landings_ + count_,
+                                        [](const Landings& each) { return each.function.is_exact; });
+  if (has_guesses && file.headers != nullptr) read_symbols(file);
+  for_each_relative_address(code_, [&](uint8_t opcode, uint32_t offset, uint64_t end, uint64_t target) {
+    mark_landing(target, opcode == 0xe8 || opcode == 0x8d);
+    if (has_guesses && opcode == 0xe8 && target - end > kInnerCall) mark_boundary(target, offset);
+    if (opcode == 0x8d || (opcode == 0xe8 && target == end)) mark_sum(target, end, false);
+    if (opcode == 0x8d && (base + target) % sizeof(int32_t) == 0)
+      mark_cases(file.loaded_from(base + target), target, kMostCases);
+  });
+  if (file.headers == nullptr) return;
+  for_each_stored_address(file, [&](uint64_t address) { mark_landing(address - base, true); });
+  mark_addresses_in_code(file);
+  judge_functions(file);
+}
+
+// A record has its length, a zero if it is no function's, a distance and a size. The parts of a function
+// that has been split follow each other in the table, and lie apart in the code.
+void Sites::read_unwind_table(const FileImage& file) {
+  constexpr uint32_t kMostPadding = 64;
   Elf64_Shdr section = {};
   if (!file.headers->find_section(".eh_frame", section)) return;
   const Code table = file.loaded_from(section.sh_addr);
   const uint64_t base = file.address_of(code_.data());
-  const bool is_fixed = file.headers->header().e_type == ET_EXEC;
-  const std::span sites = all();
+  const auto first_from = [this](uint64_t offset) {
+    return landings_ + (std::ranges::lower_bound(all(), offset, {}, &Site::offset) - all().begin());
+  };
+  Stretch last;
+  std::span<Landings> in_last;
   for (uint64_t at = 0; at + 16 <= std::min(table.size(), section.sh_size);
        at += 4UL + value_at<uint32_t>(table, at)) {
     const uint64_t begin = section.sh_addr + at + 8 + value_at<int32_t>(table, at + 8) - base;
     const uint64_t end = begin + value_at<uint32_t>(table, at + 12);
     if (value_at<uint32_t>(table, at + 4) == 0 || begin >= end || end > code_.size()) continue;
-    auto site = std::ranges::lower_bound(sites, begin, {}, &Site::offset);
-    if (site == sites.end() || site->offset >= end) continue;
-    const bool computes = may_compute_jumps(code_.subspan(begin, end - begin), is_fixed ? base + begin : 0);
-    for (; site != sites.end() && site->offset < end; ++site) {
-      Landings& landings = landings_[site - sites.begin()];
-      landings.begin = static_cast<uint32_t>(begin);
-      landings.end = static_cast<uint32_t>(end);
-      landings.are_computed |= computes;
-    }
+    const Stretch part{static_cast<uint32_t>(begin), static_cast<uint32_t>(end)};
+    const bool lies_apart = part.begin - last.end >= kMostPadding;
+    for (Landings& landings : in_last) landings.function.parts[2] = lies_apart ? part : Stretch();
+    in_last = {first_from(begin), first_from(end)};
+    for (Landings& landings : in_last)
+      landings.function = {.parts = {part, lies_apart ? last : Stretch(), {}}, .is_exact = true};
+    mark_boundary(begin, kNoCall);
+    mark_boundary(end, kNoCall);
+    last = part;
   }
 }
 
-// Symbols, pointers and the other tables of jumps. A file that can be loaded anywhere has a relocation for
-// each pointer, and addresses so small that its constants would often pass for them.
-void Sites::mark_stored_addresses(const FileImage& file) {
-  const uint64_t base = file.address_of(code_.data());
-  const bool is_fixed = file.headers->header().e_type == ET_EXEC;
-  bool has_bare_relocations = false;  // which leave each address in its pointer
+void Sites::read_symbols(const FileImage& file) {
   Elf64_Shdr section = {};
-  for (size_t index = 0; file.headers->read_section(index, section); ++index)
-    has_bare_relocations |= section.sh_type == SHT_RELR || section.sh_type == SHT_REL;
-  for (size_t index = 0; file.headers->read_section(index, section); ++index) {
-    const bool holds_addresses = is_fixed || section.sh_type == SHT_RELA || section.sh_type == SHT_DYNSYM ||
-                                 (has_bare_relocations && (section.sh_flags & SHF_WRITE) != 0);
-    if (!holds_addresses || (section.sh_flags & SHF_ALLOC) == 0 || section.sh_type == SHT_NOBITS) continue;
-    const Code rest = file.loaded_from(section.sh_addr);
-    const Code words = rest.first(std::min(rest.size(), section.sh_size));
-    for (size_t at = -section.sh_addr % sizeof(uint64_t); at + sizeof(uint64_t) <= words.size();
-         at += sizeof(uint64_t))
-      mark_landing(value_at<uint64_t>(words, at) - base, true);
+  if (!file.headers->find_section(".dynsym", section)) return;
+  const Code table = file.loaded_from(section.sh_addr);
+  const uint64_t base = file.address_of(code_.data());
+  for (size_t at = 0; at + sizeof(Elf64_Sym) <= std::min(table.size(), section.sh_size);
+       at += sizeof(Elf64_Sym)) {
+    if (const auto symbol = value_at<Elf64_Sym>(table, at); ELF64_ST_TYPE(symbol.st_info) == STT_FUNC)
+      mark_boundary(symbol.st_value - base, kNoCall);
+  }
+}
+
+void Sites::judge_functions(const FileImage& file) {
+  const uint64_t base = file.address_of(code_.data());
+  Stretch last;
+  bool strays = false;
+  for (Landings& landings : std::span(landings_, count_)) {
+    const Function& function = landings.function;
+    if (std::exchange(last, function.parts[0]) != function.parts[0]) {
+      strays = may_jump_anywhere(code_, file, function);
+      for_each_instruction(code_, function, [&](uint32_t at, const Instruction& next) {
+        if (next.relative == 0 || code_[at + next.relative - 2] != 0x8d) return;
+        const uint64_t table = uint64_t{at} + next.length + value_at<int32_t>(code_, at + next.relative);
+        if ((base + table) % sizeof(int32_t) == 0)
+          mark_cases(file.loaded_from(base + table), table, SIZE_MAX);
+      });
+    }
+    landings.are_computed |= strays;
   }
 }
 

@@ -46,6 +46,8 @@ bool flags_are_dead(Code code, uint64_t offset) {
   return true;
 }
 
+}  // namespace
+
 // A short function that comes after a table or zeros is listed as more of those, and perhaps out of step.
 bool follows_its_number(Code code, uint32_t offset) {
   for (uint32_t start = offset - std::min<uint32_t>(offset, Landings::kBehind); start < offset; ++start) {
@@ -70,12 +72,6 @@ bool runs_on_as_code(Code code, uint64_t offset) {
     offset += next.length;
   }
   return true;
-}
-
-}  // namespace
-
-bool is_call_among_constants(Code constants, uint32_t offset) {
-  return runs_on_as_code(constants, offset + kSystemCallLength) && follows_its_number(constants, offset);
 }
 
 // Decodes from 15 consecutive addresses until one boundary is left. False if that takes it past `limit`.

@@ -8,9 +8,10 @@
 
 namespace nearwire::front {
 
-// Constants have no listing. Their bytes 0F 05 or CD 80 count as a call if its number is set just before, and
-// what follows is code too.
-bool is_call_among_constants(Code constants, uint32_t offset);
+// For bytes that have no listing: whether those before `offset` can set a call's number, and whether those
+// from there on can be code.
+bool follows_its_number(Code code, uint32_t offset);
+bool runs_on_as_code(Code code, uint64_t offset);
 
 class Listing {
  public:

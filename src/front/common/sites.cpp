@@ -19,12 +19,22 @@ constexpr auto kCandidates = [](const uint8_t* at) {
 
 }  // namespace
 
-bool Sites::are_any_among(Code constants) {
+bool Sites::are_any_among(Code constants, Code code, const FileImage& file) {
+  constexpr size_t kMostSuspects = 1 << 18;
   if (constants.size() > UINT32_MAX) return true;  // an offset could not name them all
+  uint32_t* suspects = nullptr;
+  size_t count = 0;
   bool is_found = false;
   for_each_match(constants, kCandidates, [&](uint32_t offset) {
-    is_found = is_found || (constants[offset + 1] != 0xae && is_call_among_constants(constants, offset));
+    if (is_found || constants[offset + 1] == 0xae || !runs_on_as_code(constants, offset + kSystemCallLength))
+      return;
+    if (suspects == nullptr)
+      suspects = static_cast<uint32_t*>(guest::map_private(kMostSuspects * sizeof offset));
+    is_found = suspects == nullptr || count == kMostSuspects || follows_its_number(constants, offset);
+    if (!is_found) suspects[count++] = offset;
   });
+  is_found = is_found || (count != 0 && is_any_led_to({suspects, count}, constants, code, file));
+  if (suspects != nullptr) sys(SYS_munmap, suspects, kMostSuspects * sizeof *suspects);
   return is_found;
 }
 
@@ -55,6 +65,10 @@ Sites::~Sites() {
 
 std::span<const Site> Sites::all() const {
   return count_ == 0 ? std::span<Site>() : std::span(work_->sites, count_);
+}
+
+bool Sites::is_instruction_at(uint32_t offset) {
+  return work_->listing.is_instruction_at(code_, offset);
 }
 
 void Sites::consider(uint32_t offset) {

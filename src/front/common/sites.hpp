@@ -7,6 +7,7 @@
 // Tables give themselves away by decoding to instructions that compilers do not emit.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -46,6 +47,33 @@ struct Site {
   [[nodiscard]] Code bytes_in(Code code) const { return code.subspan(begin(), end() - begin()); }
 };
 
+template <typename T>
+T value_at(Code bytes, size_t offset) {
+  T value;
+  __builtin_memcpy(&value, &bytes[offset], sizeof value);
+  return value;
+}
+
+// Offsets in the code.
+struct Stretch {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  [[nodiscard]] bool holds(uint64_t offset) const { return begin <= offset && offset < end; }
+  bool operator==(const Stretch&) const = default;
+};
+
+// A site's function. If the unwind table lacks it, it reaches to the nearest addresses that are sure to
+// begin one, and may so take in its neighbours.
+struct Function {
+  Stretch parts[3];  // the site's, and those that a compiler may have split from it
+  bool is_exact = false;
+
+  [[nodiscard]] bool holds(uint64_t offset) const {
+    return std::ranges::any_of(parts, [offset](const Stretch& part) { return part.holds(offset); });
+  }
+};
+
 // The addresses around a site that a thread can reach other than from the instruction before.
 struct Landings {
   static constexpr long kBehind = 64;
@@ -69,9 +97,7 @@ struct Landings {
   Set all;
   Set functions;  // those that may be a function's first instruction, where tracers put their probes
   bool are_computed = false;  // so there may be any others
-  // The offsets of the site's function, or a guess at them.
-  uint32_t begin = 0;
-  uint32_t end = 0;
+  Function function;
 };
 
 // An ELF file, mapped from its first byte to the end of its last loaded segment.
@@ -87,6 +113,10 @@ struct FileImage {
   // The rest of the segment that holds this address, or nothing.
   [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
+
+// Whether instructions lead to one of these offsets, which are in order, from an address among the constants
+// that the file names or stores.
+bool is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code, const FileImage& file);
 
 // The sites of one stretch of code, in order of address.
 class Sites {
@@ -104,19 +134,22 @@ class Sites {
   [[nodiscard]] uint8_t bases_set() const { return bases_set_; }
 
   // For constants that a linker has put in an executable segment.
-  static bool are_any_among(Code constants);
+  static bool are_any_among(Code constants, Code code, const FileImage& file);
 
  private:
   struct Workspace;
 
   void consider(uint32_t offset);
+  bool is_instruction_at(uint32_t offset);
   // landings.cpp has these. The last gives false for an offset outside the code.
   void mark_landings(const FileImage& file);
-  void mark_stored_addresses(const FileImage& file);
-  void mark_computed_jumps(const FileImage& file);
+  void read_unwind_table(const FileImage& file);
+  void read_symbols(const FileImage& file);
+  void mark_boundary(uint64_t offset, uint32_t call);
+  void judge_functions(const FileImage& file);
   void mark_addresses_in_code(const FileImage& file);
   void mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum);
-  void mark_cases(Code table, uint64_t offset);
+  void mark_cases(Code table, uint64_t offset, size_t most);
   bool mark_landing(uint64_t offset, bool may_begin_function);
 
   Code code_;

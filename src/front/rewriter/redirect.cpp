@@ -74,7 +74,8 @@ uint32_t traits_of_constants(const FileImage& file) {
     const FileRange code = file.headers->code_in({segment.p_offset, all.size()});
     const size_t before = code.offset - segment.p_offset;
     for (const Code constants : {all.first(before), all.subspan(before + code.size)}) {
-      if (Sites::are_any_among(constants)) return kHasCallAmongConstants;
+      if (Sites::are_any_among(constants, all.subspan(before, code.size), file))
+        return kHasCallAmongConstants;
     }
   }
   return 0;
