@@ -7,6 +7,6 @@
 **Cause.** The trial gave each call arguments of -1, and a bell is such a `shutdown`.
 
 **Fix.** The trial also makes the wake-ups and their waits with their real operations. A filter that allows only certain arguments already failed it.
-One that refuses only a range of descriptors still passes.
+One that refuses only a range of descriptors needed [a later fix](filter_on_descriptor_range_hangs_connection.md).
 
 **Test.** `tests/bugs/sandboxes/filter_on_arguments_loses_wake_up.sh`

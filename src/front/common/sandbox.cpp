@@ -99,11 +99,11 @@ bool is_kernels(long result) {
 
 // With arguments that the kernel rejects, since a filter acts first. Any error but the kernel's for those is
 // the filter's.
-bool passes_filter(long number) {
+bool passes_filter(long number, long first = -1) {
   // systemd refuses these for a protection or a mode that Nearwire never asks for.
   constexpr short kTakeModes[] = {SYS_mmap, SYS_mprotect, SYS_open, SYS_openat};
   const long rest = std::ranges::count(kTakeModes, number) != 0 ? 0 : -1;
-  const long result = sys(number, number == SYS_socket ? AF_UNIX : -1,
+  const long result = sys(number, number == SYS_socket ? AF_UNIX : first,
                           number == SYS_futex ? FUTEX_WAKE : rest, rest, rest, rest, rest);
   return is_kernels(result);
 }
@@ -118,8 +118,32 @@ bool wake_ups_pass() {
          });
 }
 
+// A filter may also refuse only some descriptors, and the guest keeps its own at high numbers. A bell is
+// tried at each number that they usually take. Only a child may do this, since it closes them first.
+bool descriptors_pass() {
+  constexpr long kUsualEnd = 4096 + 640;
+  constexpr long kEnd = 1L << 20;
+  constexpr short kCalls[] = {SYS_shutdown,  SYS_close,      SYS_fcntl,      SYS_fstat,
+                              SYS_read,      SYS_write,      SYS_connect,    SYS_sendto,
+                              SYS_recvfrom,  SYS_sendmsg,    SYS_recvmsg,    SYS_ioctl,
+                              SYS_epoll_ctl, SYS_epoll_wait, SYS_getsockopt, SYS_setsockopt};
+  const bool are_closed = sys(SYS_close_range, 0, kEnd, 0) == 0;
+  const auto is_free = [are_closed](long descriptor) {
+    return are_closed || (sys(SYS_close, descriptor), sys(SYS_fcntl, descriptor, F_GETFD) == -EBADF);
+  };
+  for (long descriptor = 3; descriptor < kUsualEnd; ++descriptor) {
+    if (!is_free(descriptor) || sys(SYS_shutdown, descriptor, SHUT_RD) != -EBADF) return false;
+  }
+  for (long descriptor = 3; descriptor < kEnd; descriptor += descriptor / 2) {
+    const auto passes = [descriptor](long number) { return passes_filter(number, descriptor); };
+    if (!is_free(descriptor) || !std::ranges::all_of(kCalls, passes)) return false;
+  }
+  return true;
+}
+
 bool calls_pass(bool with_affinity) {
-  return wake_ups_pass() && std::ranges::all_of(kOwnCalls, [with_affinity](long number) {
+  return wake_ups_pass() && descriptors_pass() &&
+         std::ranges::all_of(kOwnCalls, [with_affinity](long number) {
            const bool is_for_affinity = std::ranges::count(kAffinityCalls, number) != 0;
            if (std::ranges::count(kUntriedCalls, number) != 0 || (is_for_affinity && !with_affinity))
              return true;
