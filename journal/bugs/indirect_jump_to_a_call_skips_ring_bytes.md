@@ -21,6 +21,6 @@ We compared the old search with the new on over 4,000 programs and libraries wit
 **What is left.** Of 432 builds of six computed `goto`s, by two compilers with various options, four were still patched. In those, clang at `-O0` adds to a label that it has loaded from memory, and passes the sum through the stack.
 At that level the room holds only the loads of the call's operands, which follow the label. A sum that another function makes far from the jump is still unseen.
 
-**Cost.** Such programs stay on TCP if the call matters. Saved lists have a new format number.
+**Cost.** Such programs stay on TCP if the call matters. Saved lists have a new format number. A first search of glibc took 13 ms against 8, on a busy machine.
 
 **Test.** `tests/bugs/loader/indirect_jump_to_a_call_skips_ring_bytes.sh`

@@ -27,8 +27,9 @@ struct alignas(64) Arena {
   EntryAddresses entries;
   const Arena* older;
   size_t capacity;
-  size_t count;  // 0 once the code is gone
-  Code pages;    // from the first site to the last
+  size_t count;     // 0 once the code is gone
+  Code pages;       // from the first site to the last
+  bool is_runtime;  // the guest follows threads and signals by its calls
 
   [[nodiscard]] std::span<const Stub> stubs() const {
     return {reinterpret_cast<const Stub*>(this + 1), count};
@@ -320,6 +321,27 @@ bool overlap(Code first, Code second) {
   return first.data() < second.data() + second.size() && second.data() < first.data() + first.size();
 }
 
+bool can_restore_around(const Arena& arena, Code pages) {
+  const size_t reach = size_of_arena(arena.capacity);
+  return !arena.is_runtime && arena.count != 0 &&
+         overlap({arena.pages.data() - reach, arena.pages.size() + 2 * reach}, pages) && is_in_use(arena);
+}
+
+// False also if it holds another's patch by now.
+bool can_rewrite_room(const Stub& stub, int memory) {
+  uint8_t room[Stub::kWatch];
+  uint8_t found[Stub::kWatch] = {};
+  const long size = guest::word(assemble_room(stub, room));
+  return sys(SYS_pread64, memory, found, size, stub.site) == size && std::equal(room, room + size, found) &&
+         sys(SYS_pwrite64, memory, room, size, stub.site) == size;
+}
+
+void retire(const Arena& arena) {
+  const size_t none = 0;
+  CodeWriter({reinterpret_cast<const uint8_t*>(&arena), kPage}, PROT_READ | PROT_EXEC)
+      .write(&arena.count, &none, sizeof none);
+}
+
 }  // namespace
 
 const Stub* Stub::for_address(const uint8_t* address) {
@@ -364,8 +386,12 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
   const Arena* arena = spare != nullptr ? spare : allocate_near(code, size_of_arena(wanted), stubs_above);
   if (arena == nullptr) return false;
   bool all = true;
-  Arena header = spare != nullptr ? *spare : Arena{kEntryAddresses, newest_arena.load(), wanted, 0, {}};
+  Arena header =
+      spare != nullptr ? *spare : Arena{kEntryAddresses, newest_arena.load(), wanted, 0, {}, false};
   header.count = 0;
+  header.is_runtime = std::ranges::any_of(sites, [](const Site& site) {
+    return site.number == SYS_arch_prctl || site.number == SYS_rt_sigaction || creates_child(site.number);
+  });
   {
     CodeWriter writer({reinterpret_cast<const uint8_t*>(arena), size_of_arena(wanted)},
                       PROT_READ | PROT_EXEC);
@@ -416,6 +442,27 @@ const uint8_t* restore_copy_that_led_to(const uint8_t* address) {
   return nullptr;
 }
 
+bool can_restore_code_around(Code pages) {
+  const Arena* arena = newest_arena.load();
+  while (arena != nullptr && !can_restore_around(*arena, pages)) arena = arena->older;
+  return arena != nullptr;
+}
+
+// It writes as a debugger does, since the program may have given the pages any protection. A jump in padding
+// may stay, since nothing leads to it.
+void restore_code_around(Code pages) {
+  const OpenFile memory(sys(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDWR | O_CLOEXEC));
+  const auto can_restore = [&](const Stub& stub) { return can_rewrite_room(stub, memory.descriptor()); };
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    if (!can_restore_around(*arena, pages) || !std::ranges::all_of(arena->stubs(), can_restore)) continue;
+    for (const Stub& stub : arena->stubs()) {
+      uint8_t original[Stub::kWatch];
+      sys(SYS_pwrite64, memory.descriptor(), original, assemble_original(stub, original), stub.site);
+    }
+    retire(*arena);
+  }
+}
+
 Code redirected_pages_in(Code pages) {
   Code lowest;
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
@@ -430,10 +477,7 @@ void forget_redirections_in(Code pages) {
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
     if (arena->count == 0 || !overlap(arena->pages, pages)) continue;
     const ArenasLocked locked;  // another thread may be taking the arena for new code
-    if (is_in_use(*arena)) continue;
-    const size_t none = 0;
-    CodeWriter({reinterpret_cast<const uint8_t*>(arena), kPage}, PROT_READ | PROT_EXEC)
-        .write(&arena->count, &none, sizeof none);
+    if (!is_in_use(*arena)) retire(*arena);
   }
 }
 

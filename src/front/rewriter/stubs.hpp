@@ -93,6 +93,12 @@ const uint8_t* new_place_of(const uint8_t* address);
 // `address`, this gives the copy its first instructions back, and returns where they begin. Otherwise null.
 const uint8_t* restore_copy_that_led_to(const uint8_t* address);
 
+// A copy that the program makes in these pages of a site nearby would miss its stub by so little that it
+// hit another, with no fault. The second gives such code its own instructions back, unless it is a libc's or
+// a linker's, and the first tells whether there is any. No other thread may be running it.
+bool can_restore_code_around(Code pages);
+void restore_code_around(Code pages);
+
 // The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
 Code redirected_pages_in(Code pages);
 
