@@ -74,11 +74,14 @@ void add_operations(CLI::App& agent) {
   add_operation(agent, "undrain", "Let connections use shared memory again",
                 [](const auto& client) { client.call("undrain"); });
   const auto returns = std::make_shared<bool>();
-  add_operation(agent, "leave", "Remove every VM, with no connection dropped, before uninstalling",
-                [returns](const auto& client) {
-                  client.call("leave", {{"on", !*returns}});
-                })
-      ->add_flag("--undo", *returns, "Register containers and discovered namespaces again");
+  const auto for_removal = std::make_shared<bool>();
+  CLI::App* leave =
+      add_operation(agent, "leave", "Remove every VM, with no connection dropped, before uninstalling",
+                    [returns, for_removal](const auto& client) {
+                      client.call("leave", {{"on", !*returns}, {"for_removal", *for_removal}});
+                    });
+  leave->add_flag("--for-removal", *for_removal)->group("");
+  leave->add_flag("--undo", *returns, "Register containers and discovered namespaces again");
   add_operation(agent, "reload", "Take up a new configuration or a new version, with no connection dropped",
                 reload);
 

@@ -68,8 +68,22 @@ void read_table(const char* path, Counters& counters) {
 
 }  // namespace
 
+base::Descriptor try_open_netns(const std::filesystem::path& path) {
+  constexpr int kFlags = O_RDONLY | O_NONBLOCK | O_CLOEXEC;
+  base::Descriptor netns(open(path.c_str(), kFlags));
+  if (netns || errno != ENOENT || !path.native().starts_with("/proc/") || !path.native().ends_with("/ns/net"))
+    return netns;
+  std::error_code ended;
+  for (std::filesystem::directory_iterator thread(path.parent_path().parent_path() / "task", ended), end;
+       !netns && thread != end; thread.increment(ended))
+    netns.reset(open((thread->path() / "ns/net").c_str(), kFlags));
+  errno = ENOENT;
+  return netns;
+}
+
 base::Descriptor open_netns(const std::filesystem::path& path) {
-  base::Descriptor netns = base::open_file(path, O_RDONLY | O_NONBLOCK);
+  base::Descriptor netns = try_open_netns(path);
+  if (!netns) base::fail_errno("cannot open {}", path.native());
   if (ioctl(netns.get(), NS_GET_NSTYPE) != CLONE_NEWNET)
     base::fail("{} is not a network namespace", path.native());
   return netns;

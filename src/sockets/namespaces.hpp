@@ -15,6 +15,8 @@ namespace nearwire::sockets {
 
 // Throws unless `path` names a network namespace.
 base::Descriptor open_netns(const std::filesystem::path& path);
+// Opens whatever is there, or sets errno. /proc/PID/ns/net is found even if the main thread has ended.
+base::Descriptor try_open_netns(const std::filesystem::path& path);
 
 // A number that no other namespace has until the machine restarts. Inodes, in contrast, are reused.
 uint64_t cookie_of_netns(int netns);

@@ -39,10 +39,12 @@ uint64_t new_incarnation() {
   return now < kLeastChosenIncarnation ? now + kLeastChosenIncarnation : now;
 }
 
-bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns) {
+bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns, bool arrives) {
   if (vm.netns_cookie != netns.cookie) return false;
   if (spec.incarnation != 0) return spec.incarnation == vm.spec.incarnation;
-  return spec.pid == 0 || vm.spec.pid == 0 || spec.pid == vm.spec.pid;
+  if (spec.pid == 0 || vm.spec.pid == 0 || spec.pid == vm.spec.pid) return true;
+  // As a new run it would be back on rings in the middle of its migration.
+  return vm.is_away() && !arrives && !fleet::has_ended(fleet::anchor_of(vm.spec.pid));
 }
 
 }  // namespace
@@ -104,6 +106,7 @@ void Registry::restore(const VmRecord& record, State state) {
   const bool is_registered = life::is_registered(state);
   const std::string row =
       RecordTable::key_of(is_registered ? RecordTable::List::kVms : RecordTable::List::kReleased, record);
+  if (state == State::kReleased) let_go_[record.spec.name] = record;
   try {
     std::optional<Netns> netns = Netns::reopen(record.spec.netns, record.netns_cookie);
     if (!netns && !is_registered) return with_.records.erase(row);
@@ -172,19 +175,18 @@ void Registry::check(const control::VmSpec& spec, uint64_t netns_cookie, bool di
   }
 }
 
-// Removes an earlier run of the same VM, and the namespace's registration by discovery.
-void Registry::make_way(const control::VmSpec& spec, const Netns& netns, bool arrives) {
+// A new VM replaces an earlier run of its name, and the namespace's registration by discovery.
+void Registry::check_replacement(const control::VmSpec& spec, const Netns& netns, bool arrives) const {
   for (const auto& [name, member] : members_) {
     const Vm& leaving = *member;
     // Under another name or tenant, the same run would be present again.
-    if (!arrives && leaving.is_away() && is_same_run(leaving, spec, netns) &&
+    if (!arrives && leaving.is_away() && is_same_run(leaving, spec, netns, arrives) &&
         (name != spec.name || leaving.spec.tenant != spec.tenant)) {
       base::fail("{} is departing as {}: run `nearwire vm arrive` or `nearwire vm remove` first", spec.netns,
                  name);
     }
   }
-  if (members_.contains(spec.name) &&
-      (!is_same_run(vm(spec.name), spec, netns) || vm(spec.name).spec.tenant != spec.tenant)) {
+  if (members_.contains(spec.name)) {
     const Vm& earlier = vm(spec.name);
     if (earlier.spec.tenant != spec.tenant && earlier.netns_cookie != netns.cookie && earlier.is_here() &&
         !earlier.discovered && Netns::reopen(earlier.spec.netns, earlier.netns_cookie)) {
@@ -196,12 +198,23 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns, bool ar
       base::fail("{} is here as incarnation {}, which is newer than {}", spec.name, earlier.spec.incarnation,
                  spec.incarnation);
     }
-    remove(spec.name);
   }
-  const auto twin = std::ranges::find_if(members_, [&](const auto& entry) {
-    return entry.first != spec.name && entry.second->netns_cookie == netns.cookie;
-  });
-  if (twin != members_.end()) remove(std::string(twin->first));
+}
+
+// Throws unless a new VM can have its descriptors and its door, once those that it replaces have gone.
+void Registry::check_room(const std::string& name, const Netns& netns) const {
+  int64_t spare = with_.quotas.descriptors->free();
+  bool holds_door = false;
+  bool replaces = members_.contains(name);
+  for (const auto& [id, other] : vms_) {
+    const bool is_there = other->netns_cookie == netns.cookie;
+    if (is_there || (other->is_away() && other->spec.name == name)) spare += other->own_descriptors.amount();
+    replaces |= is_there;
+    holds_door |= is_there && other->has_door;
+  }
+  if (spare < kOwnDescriptors)
+    base::fail("the agent has no open files to spare for {}: raise its hard limit, and restart it", name);
+  if (replaces && !holds_door) try_door(netns, name);
 }
 
 // The fleet tells an address's owners apart by this alone, and an orchestrator may number each VM's runs
@@ -216,7 +229,7 @@ uint64_t Registry::roll_back_departure(const std::string& name) {
   return admit(vm(name).spec, vm(name).discovered, true);
 }
 
-uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
+uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives, bool is_ordered) {
   if (members_.contains(spec.name) && vm(spec.name).supplier != nullptr)
     base::fail("a VM named {} is here already, under QEMU", spec.name);
   Netns netns(spec.netns);
@@ -225,15 +238,13 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   const bool replaces = members_.contains(spec.name) && vm(spec.name).spec.pid != spec.pid;
   if ((!arrives || replaces) && fleet::has_ended(fleet::anchor_of(spec.pid)))
     base::fail("there is no process {}, so that run of {} has ended", spec.pid, spec.name);
-  if (members_.contains(spec.name) && is_same_run(vm(spec.name), spec, netns)) {
+  const bool goes_on = members_.contains(spec.name) && is_same_run(vm(spec.name), spec, netns, arrives);
+  if (goes_on) {
     spec.incarnation = vm(spec.name).spec.incarnation;
     if (spec.pid == 0) spec.pid = vm(spec.name).spec.pid;
   }
-  make_way(spec, netns, arrives);
-  forget_if([&](const Vm& vm) {
-    return vm.netns_cookie == netns.cookie || (vm.state == State::kDead && vm.spec.name == spec.name);
-  });
-  const bool is_new = !members_.contains(spec.name);
+  const bool is_new = !goes_on || vm(spec.name).spec.tenant != spec.tenant;
+  if (is_new) check_replacement(spec, netns, arrives);
   if (is_new && spec.incarnation == 0) spec.incarnation = new_incarnation();
   Vm& admitted = is_new ? admit_new(spec, std::move(netns), discovered, arrives) : vm(spec.name);
   const bool stays_away = admitted.is_away() && !arrives;
@@ -249,6 +260,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
     // A caller that is kept waiting repeats itself, which must not add to the wait.
     return spec.incarnation;
   }
+  const bool has_changed = admitted.spec != spec;
   admitted.spec = std::move(spec);
   admitted.discovered = discovered;
   if (!stays_away) {
@@ -260,14 +272,22 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   if (!stays_away) {
     announce(admitted);
     log::info("vm_admitted", admitted.spec);
+  } else if (has_changed) {
+    // A runtime or discovery sees the addresses go because the VM takes them along.
+    with_.crashes.amend(monitored(admitted), !is_ordered);
   }
   return admitted.spec.incarnation;
 }
 
 Vm& Registry::admit_new(const control::VmSpec& spec, Netns netns, bool discovered, bool arrives) {
-  if (with_.quotas.descriptors->free() < kOwnDescriptors)
-    base::fail("the agent has no open files to spare for {}: raise its hard limit, and restart it",
-               spec.name);
+  check_room(spec.name, netns);
+  if (members_.contains(spec.name)) remove(spec.name);
+  if (const Vm* twin = in_namespace(netns.cookie); twin != nullptr && life::is_registered(twin->state))
+    remove(std::string(twin->spec.name));
+  forget_if([&](const Vm& vm) {
+    return vm.netns_cookie == netns.cookie || (vm.state == State::kDead && vm.spec.name == spec.name);
+  });
+  let_go_.erase(spec.name);
   // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
   const bool is_clean = (arrives && !older_namespaces_.contains(netns.inode)) || !netns.has_unix_sockets();
   const VmRecord record{spec, netns.cookie, discovered, false, {}, name_run(spec, arrives)};

@@ -52,10 +52,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, netns_cookie, netns, name
 // Changes made by command, on top of the configuration.
 struct Adjustments {
   Policy policy;
-  int64_t budget = -1;    // negative: as configured
-  bool has_left = false;  // the agent registers no VM by itself
+  int64_t budget = -1;                    // negative: as configured
+  bool has_left = false;                  // the agent registers no VM by itself
+  bool is_being_removed = false;          // that is why it has left
+  std::set<uint64_t> left_for_removal{};  // the cookies of the VMs that only `vm add` would bring back
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget, has_left)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget, has_left, is_being_removed,
+                                                left_for_removal)
 
 struct Records {
   std::vector<VmRecord> vms;

@@ -7,6 +7,7 @@
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -21,7 +22,7 @@ void answer_departures(Vm& vm, const std::string& error) {
 
 bool is_at_its_path(const Netns& netns) {
   struct stat file {};
-  return stat(netns.path.c_str(), &file) == 0 && file.st_ino == netns.inode;
+  return fstat(sockets::try_open_netns(netns.path).get(), &file) == 0 && file.st_ino == netns.inode;
 }
 
 }  // namespace
@@ -184,15 +185,25 @@ void Registry::roll_back(Vm& vm) {
 void Registry::remove(const std::string& name, Exit exit) {
   if (members_.contains(name)) {
     take_out(vm(name), exit, exit == Exit::kStopped ? Event::kStop : Event::kEnd);
+  } else if (exit == Exit::kCrashed && let_go_.contains(name)) {
+    const VmRecord& record = let_go_.at(name);
+    fleet::MonitoredVm dead = monitored(record.spec, record.run_in_fleet());
+    if (const Vm* held = in_namespace(record.netns_cookie);
+        held != nullptr && held->state == State::kReleased)
+      dead.netns = held->netns->descriptor.get();
+    with_.crashes.condemn(dead);
   } else if (exit == Exit::kCrashed) {
     with_.crashes.remove(name, exit);
+    with_.crashes.doubt_unregistered();
   } else {
     forget_if([&](const Vm& vm) { return vm.state == State::kDead && vm.spec.name == name; });
   }
+  let_go_.erase(name);
   if (exit == Exit::kCrashed) confirm_unseen_death(name);
 }
 
 void Registry::release(const std::string& name) {
+  let_go_[name] = vm(name).record();
   take_out(vm(name), Exit::kStopped, Event::kRelease);
 }
 

@@ -15,7 +15,8 @@ class Registry {
  public:
   static constexpr size_t kMostVms = 1024;
 
-  enum class Entrance { kAdded, kArrived, kDiscovered };
+  // A container's runtime enrols it.
+  enum class Entrance { kAdded, kEnrolled, kArrived, kDiscovered };
   using Exit = fleet::Exit;
   using Members = std::map<std::string, Vm*>;
 
@@ -38,7 +39,8 @@ class Registry {
   // For a VM that starts, arrives or has new addresses. Only an arrival ends a departure. Returns its
   // incarnation.
   uint64_t admit(control::VmSpec spec, Entrance entrance) {
-    return admit(std::move(spec), entrance == Entrance::kDiscovered, entrance == Entrance::kArrived);
+    return admit(std::move(spec), entrance == Entrance::kDiscovered, entrance == Entrance::kArrived,
+                 entrance == Entrance::kAdded);
   }
   // The same for a VM with a kernel of its own, whose processes have no open channel. The caller stores it,
   // and gives it its door. Only one that an earlier worker had can be admitted as departed.
@@ -83,10 +85,11 @@ class Registry {
 
  private:
   // admission.cpp
-  uint64_t admit(control::VmSpec spec, bool discovered, bool arrives);
+  uint64_t admit(control::VmSpec spec, bool discovered, bool arrives, bool is_ordered = false);
   Vm& admit_new(const control::VmSpec& spec, Netns netns, bool discovered, bool arrives);
   void check(const control::VmSpec& spec, uint64_t netns_cookie, bool discovered) const;
-  void make_way(const control::VmSpec& spec, const Netns& netns, bool arrives);
+  void check_replacement(const control::VmSpec& spec, const Netns& netns, bool arrives) const;
+  void check_room(const std::string& name, const Netns& netns) const;
   void restore(const VmRecord& record, life::State state);
   Vm& enter(const VmRecord& record, life::State state, std::optional<Netns> netns);
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
@@ -115,8 +118,9 @@ class Registry {
   std::map<VmId, std::unique_ptr<Vm>> vms_;              // in every state
   Members members_;                                      // an index
   std::map<Ticket, std::shared_ptr<Barrier>> searches_;  // for orphans. Each holds up its VM's departure
-  uint64_t numbers_ = 0;                                 // of VMs, searches and admissions
-  uint64_t last_restored_ = 0;                           // a later admission is this worker's own
+  std::map<std::string, VmRecord> let_go_;  // by a leave, while their crashes may yet be reported
+  uint64_t numbers_ = 0;                    // of VMs, searches and admissions
+  uint64_t last_restored_ = 0;              // a later admission is this worker's own
   bool is_closed_ = false;
   bool is_in_step_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started

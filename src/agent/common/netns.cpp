@@ -1,6 +1,5 @@
 #include "agent/common/netns.hpp"
 
-#include <fcntl.h>
 #include <linux/nsfs.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -35,7 +34,7 @@ Netns::Netns(const std::string& name)
 }
 
 std::optional<Netns> Netns::reopen(const std::string& path, uint64_t cookie) {
-  const base::Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const base::Descriptor file = sockets::try_open_netns(path);
   if (file ? ioctl(file.get(), NS_GET_NSTYPE) != CLONE_NEWNET : errno == ENOENT || errno == ESRCH) return {};
   Netns netns(path);
   if (netns.cookie != cookie) return {};

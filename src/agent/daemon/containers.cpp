@@ -88,10 +88,9 @@ void Containers::note_removal(const std::string& name) {
   std::ranges::copy(found->second->enrolments, std::back_inserter(removed_));
 }
 
-void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie,
-                       Registry::Entrance entrance) try {
+void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie) try {
   make_way_for(container);
-  registry_.admit(container, entrance);
+  registry_.admit(container, Registry::Entrance::kEnrolled);
 } catch (const std::exception&) {
   const Vm* const old = registry_.in_namespace(netns_cookie);
   if (old != nullptr && old->is_here() && !old->enrolments.empty() && old->spec.tenant != container.tenant)
@@ -222,7 +221,7 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
     if (!gained.empty()) {
       std::ranges::copy(gained, std::back_inserter(spec.addresses));
       make_way_for(spec);
-      registry_.admit(spec, Registry::Entrance::kAdded);
+      registry_.admit(spec, Registry::Entrance::kEnrolled);
     }
     end_addresses(name, lost);
   }
@@ -281,12 +280,12 @@ void Containers::end_addresses(const std::string& name, const Addresses& lost) {
   const std::vector<Enrolment> enrolments = registry_.vm(name).enrolments;
   control::VmSpec spec = registry_.vm(name).spec;
   const Addresses kept = without(std::exchange(spec.addresses, lost), lost);
-  if (!kept.empty()) registry_.admit(spec, Registry::Entrance::kAdded);
+  if (!kept.empty()) registry_.admit(spec, Registry::Entrance::kEnrolled);
   registry_.remove(name, fleet::Exit::kEnded);
   if (kept.empty()) return;
   spec.addresses = kept;
   spec.incarnation = 0;
-  registry_.admit(spec, Registry::Entrance::kAdded);
+  registry_.admit(spec, Registry::Entrance::kEnrolled);
   registry_.note_enrolments(name, enrolments);
 }
 

@@ -43,8 +43,7 @@ class Containers {
     return with_chosen_tenant_.contains(netns_cookie);
   }
   // A container that is refused a new tenant does not stay in the old one.
-  void admit(const control::VmSpec& container, uint64_t netns_cookie,
-             Registry::Entrance entrance = Registry::Entrance::kAdded);
+  void admit(const control::VmSpec& container, uint64_t netns_cookie);
   // Takes the addresses of `newcomer` from any container that has lost them.
   void make_way_for(const control::VmSpec& newcomer);
   // Ends the addresses that have gone since their network's owner did. Call it a few times a second.

@@ -106,7 +106,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
       totals_(totals_file),
       crashes_(configuration.fleet(), store_.folder(), incarnations_in(records_, store_.folder()),
                [this, &loop](const std::string& name, uint64_t admission, bool unseen) {
-                 asio::post(loop, [=, this] { registry_.note_gone(name, admission, unseen); });
+                 asio::post(loop, [=, this] { note_gone(name, admission, unseen); });
                }),
       peer_finder_(loop, settings_, crashes_),
       rota_(loop, handlers_.delayed),
@@ -142,16 +142,50 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
         registry_.remove(vm.spec.name);
     }
   });
+  if (records_.adjustments.is_being_removed) return_from_removal();
   meter_.follow_registry();
   apply_adjustments();
   if (!records_.adjustments.has_left) find_vms();
-  base::try_without_stalling([invocation = briefing.invocation, settings = settings_] {
+  const auto saved = base::JobQueue().start([invocation = briefing.invocation, settings = settings_] {
     try {
       save_opt_out(invocation, settings);
     } catch (const std::system_error& error) {
       log::warning("opt_out_not_saved", {{"error", error.what()}});
     }
   });
+  if (!settings_.containers_by_default) saved.wait_for(std::chrono::milliseconds(100));
+}
+
+void Host::note_gone(const std::string& name, uint64_t admission, bool unseen) {
+  if (!registry_.members().contains(name) || registry_.vm(name).admission != admission) return;
+  if (discovery_) discovery_->note_removal(name);
+  registry_.note_gone(name, admission, unseen);
+}
+
+// A worker starts after such a leave only if the removal was cut short.
+void Host::return_from_removal() {
+  const std::set<uint64_t> cookies = records_.adjustments.left_for_removal;
+  for (const VmRecord& vm : registry_.released()) {
+    try {
+      if (cookies.contains(vm.netns_cookie)) registry_.admit(vm.spec, Registry::Entrance::kAdded);
+    } catch (const std::exception& error) {
+      log::warning("vm_not_restored", {{"vm", vm.spec.name}, {"error", error.what()}});
+    }
+  }
+  note_leave(false, false);
+}
+
+// An operator's own leave outlasts a removal's.
+void Host::note_leave(bool on, bool for_removal) {
+  Adjustments& adjusted = records_.adjustments;
+  if (on && for_removal && adjusted.has_left) return;
+  adjusted.has_left = on;
+  adjusted.is_being_removed = on && for_removal;
+  adjusted.left_for_removal.clear();
+  for (const auto& [name, vm] : registry_.members()) {
+    if (adjusted.is_being_removed && !vm->discovered && vm->enrolments.empty())
+      adjusted.left_for_removal.insert(vm->netns_cookie);
+  }
 }
 
 void Host::find_vms() {
@@ -168,8 +202,8 @@ void Host::find_vms() {
                        });
 }
 
-void Host::leave(bool on) {
-  records_.adjustments.has_left = on;
+void Host::leave(bool on, bool for_removal) {
+  note_leave(on, for_removal);
   if (!on) return find_vms();
   discovery_.reset();
   enrolments_ = {};
@@ -381,7 +415,7 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
   checkpoints_.note_registration(spec, request);
   if (is_containers) {
-    containers_.admit(spec, cookie, entrance);
+    containers_.admit(spec, cookie);
   } else {
     containers_.make_way_for(spec);
     registry_.admit(spec, entrance);
@@ -439,7 +473,7 @@ json Host::obey(const std::string& command, const json& request) {
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
   if (command == "remove") return remove(request), json::object();
   if (command == "leave") {
-    leave(request.value("on", true));
+    leave(request.value("on", true), request.value("for_removal", false));
   } else if (command == "drain" || command == "undrain") {
     records_.adjustments.policy.drained = command == "drain";
   } else if (command == "budget") {

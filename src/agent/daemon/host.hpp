@@ -74,7 +74,10 @@ class Host {
   nlohmann::json add(const nlohmann::json& request, Registry::Entrance entrance);
   void remove(const nlohmann::json& request);
   void find_vms();
-  void leave(bool on);
+  void note_gone(const std::string& name, uint64_t admission, bool unseen);
+  void leave(bool on, bool for_removal);
+  void note_leave(bool on, bool for_removal);
+  void return_from_removal();
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
   [[nodiscard]] std::optional<int64_t> budget() const;

@@ -21,6 +21,8 @@
 #include "base/log.hpp"
 #include "base/passing.hpp"
 #include "base/paths.hpp"
+#include "control/client.hpp"
+#include "control/places.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -37,17 +39,32 @@ constexpr int kMostMissedAtStart = 30;
 constexpr auto kLongestReload = 7s;
 constexpr auto kLongestExit = 100ms;
 constexpr auto kLongestClosing = 5s;
+constexpr auto kLongestDeath = 20s;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
 constexpr int kNiceness = -10;
 
+bool has_answering_agent(const std::filesystem::path& folder) try {
+  control::Client(folder, 200ms).call("settings");
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 base::Descriptor lock_folder(const std::filesystem::path& path) {
   base::make_lockable_folder(path);
   base::Descriptor folder = base::open_file(path, O_RDONLY | O_DIRECTORY);
-  // An agent that has just been killed may hold the lock a moment longer.
-  for (int tries = 0; flock(folder.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
-    if (tries == 100) base::fail("another agent is running in {}", path.native());
+  // An agent that has been killed holds the lock until its descriptors are closed, which can take long.
+  for (const auto began = Clock::now(); flock(folder.get(), LOCK_EX | LOCK_NB) != 0;) {
+    const auto waited = Clock::now() - began;
+    if (waited > kLongestDeath || (waited > 1s && has_answering_agent(path)))
+      base::fail("another agent is running in {}", path.native());
     std::this_thread::sleep_for(10ms);
+  }
+  // The lock of an agent whose folder has been replaced lies on the old one.
+  for (const auto end = Clock::now() + 5s;
+       control::has_listener(path / control::kSocketName) && Clock::now() < end;) {
+    if (has_answering_agent(path)) base::fail("another agent is running in {}", path.native());
   }
   return folder;
 }

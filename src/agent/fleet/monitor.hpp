@@ -67,6 +67,9 @@ class CrashMonitor {
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
+  // The VM is leaving, and has other addresses or another process. Once it has been announced elsewhere, the
+  // fleet hears nothing of that. With `keeps_addresses` it only gains some.
+  void amend(const MonitoredVm& vm, bool keeps_addresses);
   // The departed VM is about to be dumped. Its partners wait for `limit`, whatever becomes of its process and
   // this host. With 0, the end of its process counts again.
   void await_restore(const std::string& name, Time limit);
@@ -75,6 +78,11 @@ class CrashMonitor {
   // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched. A
   // crash still counts for one that has departed and been removed, while no other host has announced it.
   bool remove(const std::string& name, Exit exit);
+  // The VM was removed while it ran on here, and has crashed since. `netns` may be -1.
+  void condemn(const MonitoredVm& vm);
+  // For a crash of a VM that nobody knows by name. The fleet may have runs on this host that an earlier agent
+  // registered with no process. Each is presumed dead unless it answers.
+  void doubt_unregistered();
   // For a crashed VM that is no longer watched. Resets the connections of its programs that had started by
   // `dead_by`, unless a next run has been announced.
   void silence(const MonitoredVm& vm, std::chrono::milliseconds dead_by);

@@ -31,14 +31,20 @@ Time departure_of(const MonitoredVm& vm, const Directory& directory) {
   return times.empty() ? steady_now() : std::ranges::max(times);
 }
 
+Resident resident_of(const MonitoredVm& vm) {
+  Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
+  for (const Address& address : vm.forward ? vm.addresses : sockets::link_local_addresses(vm.netns)) {
+    if (std::ranges::count(vm.addresses, address) == 0)
+      resident.keys.push_back({hash_of(vm.tenant), address});
+  }
+  return resident;
+}
+
 }  // namespace
 
 void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
   const uint64_t tenant = hash_of(vm.tenant);
-  Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
-  for (const Address& address : vm.forward ? vm.addresses : sockets::link_local_addresses(vm.netns)) {
-    if (std::ranges::count(vm.addresses, address) == 0) resident.keys.push_back({tenant, address});
-  }
+  Resident resident = resident_of(vm);
 
   const bool is_host = !vm.forward && std::filesystem::equivalent(fmt::format("/proc/self/fd/{}", vm.netns),
                                                                   "/proc/thread-self/ns/net");
@@ -103,6 +109,39 @@ void CrashMonitor::depart(const std::string& name) {
   found->second.departed = true;
   node_.depart(found->second.resident, steady_now());
   commit();
+}
+
+void CrashMonitor::amend(const MonitoredVm& vm, bool keeps_addresses) {
+  Resident next = resident_of(vm);
+  const std::lock_guard lock(mutex_);
+  const auto found = vms_.find(vm.name);
+  if (found == vms_.end()) return;
+  WatchedVm& watched = found->second;
+  const std::vector<AddressRecord> still_here = hosted(watched.resident);
+  Resident given_up = watched.resident;
+  std::erase_if(given_up.keys, [&](const AddressKey& key) {
+    if (std::ranges::count(next.keys, key) != 0) return true;
+    // A link that is down for the migration has lost its link-local addresses.
+    const bool stays = keeps_addresses || key.address.is_link_local();
+    if (stays) next.keys.push_back(key);
+    return stays;
+  });
+  sweeper_.add(vm.name, hash_of(vm.tenant), vm.netns, next.keys);
+  const bool has_new_process = next.anchor != watched.resident.anchor;
+  const auto awaited = std::ranges::find_if(still_here, &AddressRecord::is_awaited);
+  Resident claimed{next.keys, next.incarnation, awaited != still_here.end() ? awaited->anchor : next.anchor};
+  std::erase_if(claimed.keys, [&](const AddressKey& key) {
+    if (std::ranges::count(watched.resident.keys, key) == 0) return still_here.empty();
+    return !has_new_process || awaited != still_here.end() ||
+           std::ranges::count(still_here, key, &AddressRecord::key) == 0;
+  });
+  node_.directory().end(given_up, VmFate::kRemoved, steady_now());
+  node_.directory().claim(claimed, Arrival::kNew, steady_now());
+  if (watched.departed) node_.depart(claimed, steady_now());
+  watched.resident = next;
+  if (has_new_process) ended_.erase(vm.name);
+  commit();
+  asio::post(loop_, [this] { watch_anchors(); });
 }
 
 void CrashMonitor::await_restore(const std::string& name, Time limit) {
@@ -172,6 +211,33 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
   commit();
   asio::post(loop_, [this] { watch_anchors(); });
   return true;
+}
+
+void CrashMonitor::condemn(const MonitoredVm& vm) {
+  const std::lock_guard lock(mutex_);
+  bool was_here = false;
+  for (const AddressKey& key : keys_of(vm)) {
+    const AddressRecord* known = node_.directory().find(key);
+    if (known == nullptr || known->incarnation != vm.incarnation || known->fate != VmFate::kRemoved ||
+        known->host.boot != identity_.self.boot)
+      continue;
+    node_.directory().revise(key, VmFate::kDead, steady_now());
+    was_here = true;
+  }
+  if (was_here && vm.netns >= 0) silence_unwatched(vm, kForever);
+  commit();
+}
+
+void CrashMonitor::doubt_unregistered() {
+  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> registered;
+  for (const auto& [name, vm] : vms_) registered.insert(vm.resident.incarnation);
+  for (const AddressRecord& record : node_.directory().hosted()) {
+    if (record.key.tenant != kHostsTenant && record.anchor == Anchor() &&
+        !registered.contains(record.incarnation) && !node_.directory().dossier(record.key)->departed)
+      node_.directory().give_up_for_dead({{record.key}, record.incarnation, {}}, steady_now());
+  }
+  commit();
 }
 
 void CrashMonitor::silence(const MonitoredVm& vm, Time dead_by) {
