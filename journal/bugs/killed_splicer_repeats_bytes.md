@@ -15,4 +15,7 @@ can tell how many bytes the pipe got.
 Counting first was not built, since it would turn the repeat into a gap. The first splice of a shared socket now waits for
 the agent, for 5 s if that is frozen. Each read of saved bytes makes one more system call.
 
+The first version handed back for every shared socket. Generated sequences then found an extra edge-triggered event, which
+a hand-back raises. So a process that has the socket in an epoll set does without, and its death in a splice is a reset.
+
 **Test.** `tests/bugs/fork_and_exec/killed_splicer_repeats_bytes.py`.

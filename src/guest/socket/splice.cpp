@@ -197,11 +197,13 @@ class Pipe final : public Transfer {
   }
 
   // Only the kernel moves bytes and counts them in one step, which matters to a holder that outlives this
-  // one. A hand-back would wait for a holder that has the turn, and that one may be stopped.
+  // one. But a hand-back would raise an event for an epoll watch. It would also wait for a holder that has
+  // the turn, and that one may be stopped.
   bool wants_kernel_to_splice() {
     {
       const Locked locked(process_lock);
-      if (socket_.saved.load() == nullptr || socket_.holders.census(socket_.descriptor) == Census::kAlone)
+      if (socket_.saved.load() == nullptr || socket_.watches != nullptr ||
+          socket_.holders.census(socket_.descriptor) == Census::kAlone)
         return false;
     }
     const InTurn turn(socket_, socket_.in.turn);
