@@ -83,13 +83,13 @@ Bytes ip_header(const Flow& flow, size_t payload, uint8_t service) {
   return bytes;
 }
 
-base::Descriptor open_raw(int family) {
+base::Descriptor open_raw(int family, int protocol = IPPROTO_RAW) {
   return base::Descriptor(
-      base::check(socket(family, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_RAW), "cannot open a raw socket"));
+      base::check(socket(family, SOCK_RAW | SOCK_CLOEXEC, protocol), "cannot open a raw socket"));
 }
 
 base::Descriptor open_steered(int family, const Steering& steering) {
-  base::Descriptor raw = open_raw(family);
+  base::Descriptor raw = open_raw(family, family == AF_INET ? IPPROTO_RAW : IPPROTO_TCP);
   set_option(raw.get(), SOL_SOCKET, SO_MARK, steering.mark);
   set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, steering.interface);
   base::check(fchown(raw.get(), steering.uid, -1), "cannot give a socket to its user");
@@ -97,15 +97,19 @@ base::Descriptor open_steered(int family, const Steering& steering) {
   if (family == AF_INET) set_option(raw.get(), IPPROTO_IP, IP_TRANSPARENT, 1);
   if (family == AF_INET6) set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
   if (family == AF_INET) set_option<int>(raw.get(), IPPROTO_IP, IP_TOS, steering.service);
-  if (family == AF_INET6) set_option<int>(raw.get(), IPPROTO_IPV6, IPV6_TCLASS, steering.service);
+  if (family == AF_INET6)
+    set_option<int>(raw.get(), IPPROTO_IPV6, IPV6_TCLASS, steering.service & ~IPTOS_ECN_MASK);
   return raw;
 }
 
-void send_packet(int raw, const Flow& flow, const Segment& segment, uint8_t service = 0,
-                 std::span<uint8_t> control = {}) {
+Bytes whole_packet(const Flow& flow, const Segment& segment, uint8_t service = 0) {
   const Bytes tcp = tcp_part(flow, segment);
   Bytes packet = ip_header(flow, tcp.size(), service & ~IPTOS_ECN_MASK);
   append(packet, tcp.data(), tcp.size());
+  return packet;
+}
+
+void send_packet(int raw, const Flow& flow, Bytes packet, std::span<uint8_t> control = {}) {
   sockaddr_storage name = Endpoint{flow.remote.address, 0}.name(flow.remote.address.family());
   iovec whole{packet.data(), packet.size()};
   const msghdr message{&name, sizeof name, &whole, 1, control.data(), control.size(), 0};
@@ -133,31 +137,33 @@ Bytes route_from(const Address& source, uint32_t interface) {
   return control_message(IPPROTO_IPV6, IPV6_PKTINFO, info);
 }
 
+void send_by_ipv6(const Flow& flow, const Segment& segment, int device) {
+  const base::Descriptor raw = open_raw(AF_INET6, IPPROTO_TCP);
+  set_option(raw.get(), SOL_SOCKET, SO_MARK, Injector::kMark);
+  set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, device);
+  set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+  const sockaddr_storage from = Endpoint{flow.local.address, 0}.name(AF_INET6);
+  base::check(bind(raw.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from),
+              "cannot stand in for {}", flow.local.text());
+  send_packet(raw.get(), flow, tcp_part(flow, segment));
+}
+
 }  // namespace
 
 Injector::Injector(int family) : socket_(open_raw(family)) {
   base::check(setsockopt(socket_.get(), SOL_SOCKET, SO_MARK, &kMark, sizeof kMark), "cannot mark packets");
 }
 
+// The kernel makes a link-local header only for a given link.
 void Injector::send(const Flow& flow, const Segment& segment) const {
-  send_packet(socket_.get(), flow, segment);
+  if (!flow.local.address.is_v4() && !flow.local.address.is_link_local())
+    return send_by_ipv6(flow, segment, 0);
+  send_packet(socket_.get(), flow, whole_packet(flow, segment));
 }
 
 void deliver_from_peer(const Flow& flow, const Segment& segment, int device) {
   if (flow.local.address.is_v4()) return Injector(AF_INET).send(flow, segment);
-  const base::Descriptor raw(
-      base::check(socket(AF_INET6, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_TCP), "cannot open a raw socket"));
-  set_option(raw.get(), SOL_SOCKET, SO_MARK, Injector::kMark);
-  set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, device);
-  set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
-  const sockaddr_storage from = Endpoint{flow.local.address, 0}.name(AF_INET6);
-  const sockaddr_storage to = Endpoint{flow.remote.address, 0}.name(AF_INET6);
-  base::check(bind(raw.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from),
-              "cannot stand in for {}", flow.local.text());
-  const Bytes tcp = tcp_part(flow, segment);
-  base::check(sendto(raw.get(), tcp.data(), tcp.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&to),
-                     sizeof to),
-              "cannot send a segment to {}", flow.remote.text());
+  send_by_ipv6(flow, segment, device);
 }
 
 void Injectors::try_to_send(const Flow& flow, const Segment& segment) {
@@ -193,7 +199,10 @@ void Proxies::send(const Flow& flow, const Steering& steering, const Segment& se
   if (wanted != made_for_) socket_ = open_steered(wanted.first, steering);
   made_for_ = wanted;
   Bytes control = route_from(flow.local.address, steering.interface);
-  send_packet(socket_.get(), flow, segment, steering.service, control);
+  send_packet(
+      socket_.get(), flow,
+      wanted.first == AF_INET ? whole_packet(flow, segment, steering.service) : tcp_part(flow, segment),
+      control);
 }
 
 // With a keepalive in its peer's name, as the namespace's own firewall expects one. That acknowledges too

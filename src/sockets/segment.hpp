@@ -1,3 +1,6 @@
+// Made-up TCP segments. A socket of the sender's own namespace may keep the route by which one came. The
+// route of an IPv6 packet that has a header of its sender's making would keep the address's link from being
+// deleted, so the kernel makes those headers.
 #pragma once
 
 #include <netinet/in.h>
@@ -58,9 +61,7 @@ class Injector {
 };
 
 // As Injector::send, for a segment that a socket of the calling thread's namespace is to take as its peer's.
-// That socket keeps the segment's route. The route of an IPv6 packet that has a header of its sender's making
-// would keep the address's link from being deleted, so here the kernel makes the header. `device` is the
-// socket's SO_BINDTOIFINDEX.
+// `device` is the socket's SO_BINDTOIFINDEX.
 void deliver_from_peer(const Flow& flow, const Segment& segment, int device);
 
 // An Injector for each address family, made in the calling thread's network namespace when it is first
