@@ -144,6 +144,10 @@ void Directory::date_stored_changes(Time now) {
   for (auto& [key, known] : dossiers_) {
     if (known.has_had_other_owner && now - known.born > kLongestQueue && now - known.born < kUnknownAge / 2)
       known.changed_hands = known.born;
+    // Its partners may still be asking what it has left, and only the earlier agent could look.
+    if (known.record.is_seen_death() && known.record.host.boot == self_.boot &&
+        now < known.record.since + kErrorDue)
+      known.remains = SocketQuery::State::kBytesRemain;
   }
 }
 
