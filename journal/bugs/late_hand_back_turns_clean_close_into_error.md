@@ -10,6 +10,7 @@
 If the guard drops a reset for one, the next write draws another.
 
 **What failed on the way.** With that alone the test failed 6 runs of 20 on a busy machine. The rebuilt socket acknowledged its restored FIN 40 ms later, when the guard was gone, and drew the same reset.
-`TCP_QUICKACK` did not bring that forward, since it does nothing while bytes are unread. The agent now delivers the FIN twice. The kernel acknowledges a duplicate at once, and the guard drops that.
+`TCP_QUICKACK` alone did not bring that forward, since bytes were unread. Delivering the FIN twice did, but crash detection took the second for a sign of the peer's life, as a test of the sweeps showed.
+The agent now moves the window's start back before it sets that option. The kernel then acknowledges at once, and the guard drops that.
 
 **Test.** `tests/bugs/hand_back/late_hand_back_turns_clean_close_into_error.py`

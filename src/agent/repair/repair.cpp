@@ -236,13 +236,15 @@ class Builder {
   }
 
   // The guard must drop its acknowledgement, which a peer that closed long ago would answer with a reset. The
-  // kernel puts that off, unless the FIN comes twice.
+  // kernel puts that off, unless more than a segment seems to be unacknowledged.
   void restore_fin() {
-    constexpr uint8_t kFlags = Segment::kFin | Segment::kAck;
-    const auto heard = [&] { return get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_segs_in; };
-    receive_one({.flags = kFlags});
-    inject({kFlags, received_end_, image_.outgoing_start},
-           [&, before = heard()] { return heard() != before; });
+    constexpr uint32_t kThisOnce = 2;
+    receive_one({.flags = Segment::kFin | Segment::kAck});
+    auto window = get_option<tcp_repair_window>(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW);
+    window.rcv_wup -= kLargestPacket;
+    window.rcv_wnd += kLargestPacket;
+    set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
+    set_tcp(socket_, TCP_QUICKACK, kThisOnce);
   }
 
   void restore_urgent(char byte, bool unread) {
