@@ -114,6 +114,7 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
     thread.held = 0;
     thread.is_asleep = false;
     thread.signals.to_unblock = 0;
+    thread.signals.set_aside = 0;
     thread.in_vfork = birth.was_in_vfork;
     thread.vfork_child_stands_aside = false;
   }
@@ -152,11 +153,12 @@ long before_child(Frame& frame, Thread& thread) {
   // The guest's tables are in memory and describe descriptors, so a child must share both or neither.
   if ((birth.kind == Child::kThread) != request.has(CLONE_FILES))
     guest::keep_process_on_tcp(wire::Reason::kShared);
-  if (request.has(CLONE_NEWNET | CLONE_NEWUSER) && !guest::is_sandboxed()) guest::before_losing_agent();
   if (birth.kind == Child::kFork && is_alone != 0 && !guest::is_sandboxed() &&
       ++forks == kForksBeforeDropping)
     drop_unchanged_code();
   if (!guest::block_handled_signals(thread, birth.mask)) return guest::kRestart;
+  // It may wait for the agent, and would do so again at each restart.
+  if (request.has(CLONE_NEWNET | CLONE_NEWUSER) && !guest::is_sandboxed()) guest::before_losing_agent();
   if (birth.kind == Child::kThread) {
     birth.thread = prepare_thread(request, birth);
     if (birth.thread == nullptr) {

@@ -54,6 +54,11 @@ bool loads_unseen_code(const long* arguments) {
          path.ends_with("/libjava.so") || path.ends_with("opcache.so") || path.ends_with("/libcoreclr.so");
 }
 
+// The parent's guest may have stretched the table of descriptors, and the kernel would read past the sets.
+bool may_overrun_sets(const long* arguments) {
+  return static_cast<int>(arguments[0]) > FD_SETSIZE;
+}
+
 bool notifies_by_thread(const long* arguments) {
   return arguments[1] != 0 && guest::pointer<sigevent>(arguments[1])->sigev_notify == SIGEV_THREAD;
 }
@@ -67,6 +72,9 @@ bool call_needs_guest(const long* arguments) {
   switch (number) {
     case SYS_socket:
       return makes_tcp_socket(arguments + 1);
+    case SYS_select:
+    case SYS_pselect6:
+      return may_overrun_sets(arguments + 1);
     case SYS_accept:
     case SYS_accept4:
     case SYS_recvmsg:
@@ -189,6 +197,8 @@ NEARWIRE_TRIGGER(recvmmsg, always);
 NEARWIRE_TRIGGER(pidfd_getfd, always);
 NEARWIRE_TRIGGER(epoll_create, always);
 NEARWIRE_TRIGGER(epoll_create1, always);
+NEARWIRE_TRIGGER(select, may_overrun_sets);
+NEARWIRE_TRIGGER(pselect, may_overrun_sets);
 
 // Code that would miss the triggers.
 NEARWIRE_TRIGGER(dlopen, loads_unseen_code);

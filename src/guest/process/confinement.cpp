@@ -14,8 +14,8 @@
 #include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/fault_signals.hpp"
-#include "guest/sys/signals.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -49,6 +49,11 @@ void keep_vfork_child_on_tcp() {
     }
     hand_back(socket, patience);
   });
+}
+
+// A call that is passed starts again after a held signal's handler, and would wait for the agent again.
+long pass_without_restart(const Call& call) {
+  return signal_is_held() ? make(call) : kPass;
 }
 
 }  // namespace
@@ -92,8 +97,9 @@ void before_main_thread_exits() {
 
 long confine(const Call& call) {
   if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();
-  if (hides_agent(call)) before_losing_agent();
-  return kPass;
+  if (!hides_agent(call)) return kPass;
+  before_losing_agent();
+  return pass_without_restart(call);
 }
 
 // A hand-back needs two numbers, which a child of the process can free among the first three.
@@ -106,7 +112,7 @@ long limit_resource(const Call& call) {
     return kPass;
   if (limit.rlim_cur < kFewestDescriptors) before_losing_agent();
   if (in_vfork_child(front::this_thread())) before_childs_hard_limit(limit.rlim_max);
-  return kPass;
+  return pass_without_restart(call);
 }
 
 void before_table_parts() {

@@ -82,7 +82,7 @@ void replace_survivors_from(int first, int replacement) {
 class Departure {
  public:
   // With no call, the next program counts as outside Nearwire.
-  explicit Departure(const Call* call) : call_(call) {}
+  Departure(const Call* call, HandOver& hand_over) : call_(call), hand_over_(hand_over) {}
 
   // Returns an error if the exec must fail. No socket has lost anything then.
   long prepare() {
@@ -172,7 +172,7 @@ class Departure {
   }
 
   const Call* call_;
-  HandOver hand_over_;
+  HandOver& hand_over_;
   long error_ = 0;
   bool has_looked_ = false;
   bool needs_wrappers_ = false;
@@ -196,41 +196,64 @@ bool adopt_inherited(int descriptor) {
   return true;
 }
 
-// poll refuses more entries than the descriptor limit, so this may have to take fewer at a time.
+// A poll would be quicker, but some files tell of an event only to the first one, and the parent has them
+// too.
 template <typename Visit>
 void for_each_open(int first, int end, Visit visit) {
-  pollfd entries[256];
-  for (int count = std::size(entries), next = first; count > 0 && next < end;) {
-    count = std::min(count, end - next);
-    for (int index = 0; index < count; ++index) entries[index] = {next + index, 0, 0};
-    if (const long result = sys(SYS_poll, entries, count, 0); result < 0) {
-      count /= result == -EINTR ? 1 : 2;
-      continue;
-    }
-    for (int index = 0; index < count; ++index) {
-      if (entries[index].revents != POLLNVAL) visit(next + index);
-    }
-    next += count;
+  for (int descriptor = first; descriptor < end; ++descriptor) {
+    if (sys(SYS_fcntl, descriptor, F_GETFD) >= 0) visit(descriptor);
   }
 }
 
-}  // namespace
+// Every program pays for this block, in which few numbers are open as a rule.
+template <typename Visit>
+void for_each_open_in_first_block(Visit visit) {
+  uint64_t open[kBlock / 64] = {};
+  const auto note = [&](long folder, const char* /*name*/, int descriptor) {
+    if (descriptor < kBlock && descriptor != folder) open[descriptor / 64] |= uint64_t{1} << descriptor % 64;
+    return descriptor >= kBlock;
+  };
+  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit);
+  for (int base = 0; base < kBlock; base += 64) {
+    for (uint64_t rest = open[base / 64]; rest != 0; rest &= rest - 1) visit(base + __builtin_ctzll(rest));
+  }
+}
 
-long execute(const Call& call) {
-  before_mask_is_inherited();
-  if (!follows_descriptors()) return execute_with_programs_signals(call);
+// What an exec keeps when a handler has to run first, and it then starts again.
+struct Progress {
+  HandOver hand_over;  // with the rest of its patience
+  // Each of these has had its handler run. A timer's would come during every later attempt too.
+  uint64_t signals = 0;
+};
+
+// Under process_lock.
+constinit struct {
+  long thread = 0;    // its id, or 0
+  int64_t until = 0;  // since the handler may have jumped out
+  std::optional<Progress> progress;
+} restarting;
+
+Progress recall_progress() {
+  if (restarting.thread == 0 || process_barrier() == wire::Reason::kSeccomp) return Progress();
+  const Locked locked(process_lock);
+  const bool is_own = restarting.thread == sys(SYS_gettid) && rough_now() < restarting.until;
+  return is_own ? restarting.progress.value_or(Progress()) : Progress();
+}
+
+long attempt_exec(const Call& call, Progress& progress) {
+  if (!follows_descriptors()) return execute_with_programs_signals(call, progress.signals);
   const bool is_own_process = !in_vfork_child(front::this_thread());
   handle_agent_notices();
   if (is_own_process) {
     const Locked locked(process_lock);
     hold_off_slots();
   }
-  Departure departure(&call);
+  Departure departure(&call, progress.hand_over);
   long result = departure.prepare();
   if (result == 0) {
     before_exit();
     departure.put_wrappers_in_place();
-    result = execute_with_programs_signals(call);
+    result = execute_with_programs_signals(call, progress.signals);
     departure.undo();
   }
   const Locked locked(process_lock);
@@ -238,8 +261,24 @@ long execute(const Call& call) {
   return result;
 }
 
+}  // namespace
+
+// The signals outlast a failure, since one call of the program's may try several ways.
+long execute(const Call& call) {
+  before_mask_is_inherited();
+  Progress progress = recall_progress();
+  const long result = attempt_exec(call, progress);
+  if (result == kRestart) progress.signals |= front::this_thread().held & ~Evicting::kHeld;
+  if (result != kRestart) progress.hand_over = HandOver();
+  if (progress.signals == 0 || process_barrier() == wire::Reason::kSeccomp) return result;
+  const Locked locked(process_lock);
+  restarting = {sys(SYS_gettid), rough_now() + kSecond, progress};
+  return result;
+}
+
 void hand_back_survivors() {
-  Departure departure(nullptr);
+  HandOver hand_over;
+  Departure departure(nullptr, hand_over);
   departure.prepare();
   departure.put_wrappers_in_place();
 }
@@ -250,12 +289,13 @@ void adopt_inherited_sockets() {
   bool has_any = false;
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
-    for_each_open(end, end + kBlock, [&](int descriptor) {
+    const auto examine = [&](int descriptor) {
       highest = descriptor;
       if (!is_socket(descriptor)) return;
       has_any |= adopt_inherited(descriptor);
       has_found = has_any;
-    });
+    };
+    end == 0 ? for_each_open_in_first_block(examine) : for_each_open(end, end + kBlock, examine);
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.

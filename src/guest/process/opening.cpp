@@ -118,6 +118,16 @@ void note_result(const Call& call, long result) {
   }
 }
 
+// For an anonymous file. A wait with nowhere to put an event takes none, but it polls the set's files, and
+// some tell of an event only once.
+bool is_epoll_set(int descriptor) {
+  char name[32];
+  const long size = sys(SYS_readlinkat, AT_FDCWD,
+                        NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), name, sizeof name);
+  return size > 0 ? is_same({name, name + size}, "anon_inode:[eventpoll]")
+                  : sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL;
+}
+
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
   return call.number != SYS_bpf && call.number != SYS_ioctl;
@@ -269,8 +279,7 @@ void examine_foreign_file(int descriptor) {
                               system.f_type == SYSFS_MAGIC)
     pin_all_for_file(descriptor);
   if (!is_anonymous(descriptor)) return;
-  // With nowhere to put an event, this takes none.
-  if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();
+  if (is_epoll_set(descriptor)) note_foreign_epoll_set();
   if (is_io_uring(descriptor)) keep_process_on_tcp(Reason::kIoUring);
 }
 

@@ -14,6 +14,7 @@
 #include "guest/process/wrapper.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
@@ -69,8 +70,7 @@ class Passing {
       for_each_passed(message_of(call_, index),
                       [this](int descriptor, size_t offset) { prepare(descriptor, offset); });
     if (!has_wrappers_) return error_ != 0 ? error_ : kPass;
-    const long result =
-        error_ != 0 ? error_ : front::block(call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]));
+    const long result = error_ != 0 ? error_ : send_wrapped();
     for_each_passed(&message_, [](int descriptor, size_t /*offset*/) {
       if (file_at(descriptor) == nullptr && is_wrapper(descriptor)) sys(SYS_close, descriptor);
     });
@@ -78,6 +78,17 @@ class Passing {
   }
 
  private:
+  // A signal stops only a send that has to wait. A restart would wait for the agent again.
+  long send_wrapped() {
+    Call send = call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]);
+    if (const long result = front::block(send); result != kRestart) return result;
+    const bool may_block =
+        (send.arg[2] & MSG_DONTWAIT) == 0 && (sys(SYS_fcntl, carrier_, F_GETFL) & O_NONBLOCK) == 0;
+    send.arg[2] |= MSG_DONTWAIT;
+    const long result = make(send);
+    return result == -EAGAIN && may_block ? interrupted(Deadline(Deadline::kNever)) : result;
+  }
+
   void prepare(int descriptor, size_t offset) {
     if (error_ != 0) return;
     if (is_a(File::Kind::kEpoll, descriptor) && !in_vfork_child(front::this_thread())) {

@@ -25,6 +25,10 @@ Details& details_of(siginfo_t& info) {
 
 uint32_t times_ignored[NSIG];
 
+bool is_queued(const siginfo_t& info) {
+  return info.si_signo >= kFirstRealTime || info.si_code == SI_TIMER;
+}
+
 bool send_to_this_thread(const Details& details) {
   siginfo_t info{};
   details_of(info) = details;
@@ -113,9 +117,17 @@ void SignalQueue::queue_again(siginfo_t& info) {
   const int signal = info.si_signo;
   Line* line = line_of(signal);
   const bool is_stand_in = line != nullptr && line->note_arrival(info);
-  const bool is_queued = signal >= kFirstRealTime || info.si_code == SI_TIMER;
-  if (!is_stand_in && (!is_queued || !keep(info))) send_to_this_thread(details_of(info));
-  if ((line = line_of(signal)) != nullptr) line->send_stand_ins();
+  if (!is_stand_in && (!is_queued(info) || !keep(info))) send_to_this_thread(details_of(info));
+  queue_set_aside(signal);
+}
+
+void SignalQueue::set_aside(siginfo_t& info) {
+  Line* line = line_of(info.si_signo);
+  if (line == nullptr || (!line->note_arrival(info) && (is_queued(info) || line->count == 0))) keep(info);
+}
+
+void SignalQueue::queue_set_aside(int signal) {
+  if (Line* line = line_of(signal)) line->send_stand_ins();
 }
 
 bool SignalQueue::put_in_order(siginfo_t& info) {

@@ -22,6 +22,10 @@ class SignalQueue {
   // For a signal of any number that has arrived too early. The caller has blocked it.
   void queue_again(siginfo_t& info);
 
+  // The same, but the kernel gets nothing back until `queue_set_aside`. The caller has blocked it for both.
+  void set_aside(siginfo_t& info);
+  void queue_set_aside(int signal);
+
   // Turns what has arrived into what the program is to get. False if it is to get nothing.
   bool put_in_order(siginfo_t& info);
 

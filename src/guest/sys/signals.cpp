@@ -113,12 +113,50 @@ void refuse_to_sleep(greg_t& next) {
   }
 }
 
+// To send SIGCONT discards a pending stop, and to send a stop discards a pending SIGCONT. So these are not
+// queued again. The thread keeps one, and this signal brings it in.
+constexpr int kCarrier = wire::kRousingSignal;
+
+// The carrier must be able to come, and on the stack that the handler expects.
+bool carry(Thread& thread, const siginfo_t& info, const ucontext_t& context) {
+  const int signal = info.si_signo;
+  if (signal != SIGCONT && signal != SIGTSTP && signal != SIGTTIN && signal != SIGTTOU) return false;
+  const uint64_t carriers_flags =
+      is_handler(actions[kCarrier].handler) ? actions[kCarrier].flags : SA_ONSTACK;
+  if (!can_be_roused || thread.in_vfork || thread.signals.carried.si_signo != 0 ||
+      (context.uc_sigmask.__val[0] & signal_bit(kCarrier)) != 0 ||
+      (context.uc_stack.ss_size != 0 && ((carriers_flags ^ actions[signal].flags) & SA_ONSTACK) != 0))
+    return false;
+  thread.signals.carried = info;
+  return true;
+}
+
+bool take_carried(Thread& thread, siginfo_t& info) {
+  if (thread.signals.carried.si_signo == 0) return false;
+  info = thread.signals.carried;
+  __atomic_store_n(&thread.signals.carried.si_signo, 0, __ATOMIC_RELEASE);
+  return true;
+}
+
+// Where no carrier can bring it after all.
+[[gnu::noinline]] void queue_carried(Thread& thread) {
+  if (siginfo_t info; take_carried(thread, info)) thread.signals.queue.queue_again(info);
+}
+
+// The kernel takes one that looks like kill's even if its queue is full.
+constexpr siginfo_t kCarriersDetails{};
+static_assert(kCarriersDetails.si_code == SI_USER);
+
+bool is_carrier(const siginfo_t& info) {
+  return can_be_roused && info.si_signo == kCarrier && info.si_code == SI_USER && info.si_pid == 0;
+}
+
 // A signal that has interrupted the guest's handler for another is blocked only until that one returns.
 void hold(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
   const int signal = info->si_signo;
   const uint64_t bit = signal_bit(signal);
   change_mask(SIG_BLOCK, bit);
-  thread.signals.queue.queue_again(*info);
+  if (interrupts_handler || !carry(thread, *info, context)) thread.signals.queue.queue_again(*info);
   auto& blocked = context.uc_sigmask.__val[0];
   // One instruction each, because another signal may interrupt this handler.
   if (!interrupts_handler && (blocked & bit) == 0)
@@ -142,6 +180,7 @@ void end_holding(Thread& thread, int signal, ucontext_t& context) {
     thread.must_not_restart = false;
     thread.signals.came_under_wait_mask = false;
   } while (!__atomic_compare_exchange_n(&thread.held, &held, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
+  queue_carried(thread);
   const uint64_t own = (actions[signal].flags & SA_NODEFER) != 0 ? 0 : signal_bit(signal);
   if (const uint64_t others = held & ~actions[signal].mask & ~own) change_mask(SIG_UNBLOCK, others);
 }
@@ -255,6 +294,9 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
     if (faulted || handler == nullptr) act_by_default(signal, info);
   } else if (faulted && is_overflow_in_guest(thread, *info, context)) {
     act_by_default(signal, info);
+  } else if (!faulted && (thread.signals.set_aside & signal_bit(signal)) != 0) {
+    change_mask(SIG_BLOCK, signal_bit(signal));
+    if (!thread.in_vfork) thread.signals.queue.set_aside(*info);
   } else if ((faulted && !reports_lost_frame(*info, context)) || !thread.is_taken ||
              front::is_delivering(context) || (thread.note.descriptor == Note::kNone && thread.held == 0)) {
     if (thread.signals.queue.put_in_order(*info)) return reinterpret_cast<front::Handler>(handler);
@@ -281,8 +323,15 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   }
   if (evicts(*info, thread)) return be_evicted(thread, next);
   if (has_failed && signal == SIGSEGV && front::mend_fault(*info, context)) return;
+  const bool has_carrier = is_carrier(*info);
+  if (has_carrier && !front::is_delivering(context)) return queue_carried(thread);
+  if (has_carrier && !take_carried(thread, *info)) return;
   const bool was_sorting = thread.signals.is_sorting;
   thread.signals.is_sorting = true;
+  if (has_carrier) {
+    signal = info->si_signo;
+    set_signal_mask(context.uc_sigmask.__val[0] | actions[signal].mask | signal_bit(signal));
+  }
   // The kernel may set up several handlers at once, and the last one runs first.
   const front::Handler handler = sort_out(thread, info, context, was_sorting || next == word(on_signal));
   if (handler != nullptr) {
@@ -316,6 +365,21 @@ void wrap_every_handler() {
     actions[signal] = action;
     if (is_handler(action.handler) || needs_handler(signal)) adopt_action(signal, action);
   }
+}
+
+void begin_setting_aside(Thread& thread, uint64_t signals) {
+  thread.signals.set_aside = signals;
+  __atomic_fetch_and(&thread.held, ~signals, __ATOMIC_RELAXED);
+  change_mask(SIG_UNBLOCK,
+              __atomic_fetch_and(&thread.signals.to_unblock, ~signals, __ATOMIC_RELAXED) & signals);
+}
+
+void end_setting_aside(Thread& thread) {
+  uint64_t signals = __atomic_exchange_n(&thread.signals.set_aside, 0, __ATOMIC_RELAXED);
+  if (signals == 0 || thread.in_vfork) return;
+  const BlockingSignals blocking(signals);
+  for (; signals != 0; signals &= signals - 1)
+    thread.signals.queue.queue_set_aside(__builtin_ctzll(signals) + 1);
 }
 
 // A vfork child may have set actions of its own, which are only in the kernel.
@@ -416,7 +480,7 @@ long wait_for_signal(const Call& call) {
 }
 
 // exec keeps a signal ignored, but resets one that has a handler, as these may have.
-long execute_with_programs_signals(const Call& call) {
+long execute_with_programs_signals(const Call& call, uint64_t repeated) {
   const auto for_ignored_faults = [](void (*apply)(int, const SignalAction&)) {
     for (const int signal : {SIGSEGV, SIGBUS, wire::kRousingSignal}) {
       if (needs_handler(signal) && word(actions[signal].handler) == word(SIG_IGN) &&
@@ -426,10 +490,13 @@ long execute_with_programs_signals(const Call& call) {
   };
   Thread& thread = front::this_thread();
   restore_fault_signals(thread);
+  queue_carried(thread);
   if (!thread.in_vfork) thread.signals.queue.return_to_kernel();
+  if (repeated != 0) begin_setting_aside(thread, repeated);
   for_ignored_faults(set_kernels_action);
   const long result = front::block(call);
   for_ignored_faults(install);
+  end_setting_aside(thread);
   return result;
 }
 
@@ -458,7 +525,17 @@ bool block_handled_signals(Thread& thread, uint64_t& old_mask) {
 
 const Call& begin_delivery(Thread& thread) {
   HeldSignals& signals = thread.signals;
-  thread.held = 0;
+  const uint64_t held = __atomic_exchange_n(&thread.held, 0, __ATOMIC_SEQ_CST);
+  if (signals.carried.si_signo != 0) [[unlikely]] {
+    uint64_t blocked = 0;
+    change_mask(SIG_BLOCK, 0, &blocked);
+    if (can_be_roused && (blocked & signal_bit(kCarrier)) == 0) {
+      __atomic_fetch_or(&thread.held, held, __ATOMIC_RELAXED);
+      return signals.delivery = call_of(SYS_rt_tgsigqueueinfo, sys(SYS_getpid), sys(SYS_gettid), kCarrier,
+                                        &kCarriersDetails);
+    }
+    queue_carried(thread);
+  }
   thread.must_not_restart = false;
   if (signals.came_under_wait_mask && thread.wait_mask != nullptr) {
     // That is the mask to deliver it under. The others stay held until the thread is back from this call.
@@ -518,7 +595,10 @@ HoldingSignals::HoldingSignals(Thread& thread) : thread_(thread), outer_note_(th
 HoldingSignals::~HoldingSignals() {
   asm volatile("" ::: "memory");
   thread_.note.descriptor = outer_note_;
-  while (outer_note_ == Note::kNone && thread_.held != 0) make(begin_delivery(thread_));
+  while (outer_note_ == Note::kNone && thread_.held != 0) {
+    queue_carried(thread_);
+    make(begin_delivery(thread_));
+  }
 }
 
 }  // namespace nearwire::guest

@@ -64,7 +64,9 @@ long change_signal_action(const Call& call);
 long wait_for_signal(const Call& call);
 
 // Makes an execve or execveat so that the next program inherits the dispositions that this one chose.
-long execute_with_programs_signals(const Call& call);
+// A held signal makes it give kRestart, unless that is among `repeated`. Those are dropped, or come
+// afterwards if it fails.
+long execute_with_programs_signals(const Call& call, uint64_t repeated = 0);
 
 // In the child of a fork. `are_cleared` if the kernel has reset every handler.
 void forget_parents_signals(Thread& thread, bool are_cleared);

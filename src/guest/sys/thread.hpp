@@ -48,9 +48,11 @@ struct HeldSignals {
   volatile uint64_t to_unblock;        // the held signals that the program had not blocked itself
   volatile bool came_under_wait_mask;  // one came in only because the call has a mask of its own
   volatile bool is_sorting;            // the guest's handler is running
+  volatile uint64_t set_aside;         // these are kept, and do not count as held
   uint64_t unblocking;                 // an argument of `delivery`
   Call delivery;
   SignalQueue queue;
+  siginfo_t carried;  // a held signal that is not in the kernel's queue, unless its number is 0
 };
 
 enum class Child : uint8_t {

@@ -4,6 +4,11 @@
 // While its rings run, the kernel has nothing to say about it but that it is writable. So the kernel's
 // registration may lag: it stays as it was, and only the watch changes. The kernel is told when it reports
 // the socket, when a descriptor closes, and before anyone but the set's one thread can look at the set.
+#include <linux/magic.h>
+#include <linux/perf_event.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
 #include "guest/socket/leaving.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "guest/wait/watches.hpp"
@@ -18,6 +23,22 @@ Watch* find_watch(const File* target, const EpollSet& set, int descriptor) {
   while (watch != nullptr && (watch->set != &set || watch->descriptor != descriptor))
     watch = watch->next_of_target;
   return watch;
+}
+
+// A mount table, a sysctl, a pressure trigger or a perf event.
+bool tells_once(int descriptor, const struct stat& file) {
+  if (uint64_t id = 0; (file.st_mode & S_IFMT) == 0)
+    return sys(SYS_ioctl, descriptor, PERF_EVENT_IOC_ID, &id) == 0;
+  struct statfs system {};
+  return S_ISREG(file.st_mode) && sys(SYS_fstatfs, descriptor, &system) == 0 &&
+         (system.f_type == PROC_SUPER_MAGIC || system.f_type == CGROUP2_SUPER_MAGIC);
+}
+
+// Whether a copy of the old watch, if there is one, would miss saved bytes that the new one reports.
+bool asks_anew_for_bytes(const Watch* old, const epoll_event& wanted) {
+  if ((wanted.events & kReadable) == 0) return false;
+  return old == nullptr || old->data != wanted.data.u64 || (wanted.events & kReadable & ~old->events) != 0 ||
+         (old->events & (EPOLLET | EPOLLONESHOT)) != 0;
 }
 
 // Changes one of the guest's watches with no system call, if the kernel's registration may stay as it is.
@@ -65,6 +86,8 @@ class Control {
 
   // Whether the set must still be made mixed, because its socket changed meanwhile.
   [[nodiscard]] bool is_unfinished() const { return is_unfinished_; }
+  // See `serve_other_users`.
+  [[nodiscard]] bool needs_new_watch() const { return needs_new_watch_; }
 
  private:
   Controlled change(bool may_hear) {
@@ -81,6 +104,9 @@ class Control {
       return {result, false};
     set_.kernel_is_due = true;
     if (set_.shared != nullptr) count_change(set_);
+    needs_new_watch_ = asks_anew_for_bytes(old, wanted_);
+    if (const Watch* same = target_ == nullptr ? watch_without_target(set_, descriptor_) : nullptr)
+      told_once_ = same->tells_once;
     Watch* made = operation_ == EPOLL_CTL_DEL ? nullptr : take_watch();
     const bool kept_shut = old != nullptr && made != nullptr && std::exchange(old->keeps_ring_shut, false);
     old != nullptr ? free_watch(*old) : free_watch_without_target(set_, descriptor_);
@@ -101,7 +127,11 @@ class Control {
     watch.descriptor = descriptor_;
     add_by_data(watch);
     if (target_ == nullptr) {
-      watch.inode = inode_of(descriptor_);
+      struct stat file {};
+      sys(SYS_fstat, descriptor_, &file);
+      watch.inode = static_cast<uint32_t>(file.st_ino);
+      watch.tells_once = operation_ == EPOLL_CTL_ADD ? tells_once(descriptor_, file) : told_once_;
+      if (watch.tells_once) ++set_.files_that_tell_once;
       return set_.by_descriptor.add(watch);
     }
     watch.next_of_target = std::exchange(target_->watches, &watch);
@@ -125,6 +155,8 @@ class Control {
   const epoll_event& wanted_;
   bool has_news_ = false;
   bool is_unfinished_ = false;
+  bool needs_new_watch_ = false;
+  bool told_once_ = false;  // as the watch that it replaces had it
 };
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
@@ -146,7 +178,7 @@ Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const
     const Locked locked(process_lock);
     review_watches_locked(socket);
   }
-  if (set.shared != nullptr) serve_other_users(set, socket);
+  if (set.shared != nullptr) serve_other_users(set, socket, control.needs_new_watch());
   return controlled;
 }
 
@@ -167,6 +199,32 @@ Controlled control_inner_set(EpollSet& outer, EpollSet& inner, const Call& call,
   return controlled;
 }
 
+Controlled control_any(EpollSet& set, File* target, const Call& call, const epoll_event& wanted) {
+  if (target == nullptr) return Control(set, nullptr, call, wanted).run(false);
+  return target->kind == File::Kind::kEpoll
+             ? control_inner_set(set, as_set(*target), call, wanted)
+             : control_socket(set, static_cast<Socket&>(*target), call, wanted);
+}
+
+// Private sets count towards the kernel's limits on the depth of sets, and on the paths to one file.
+[[gnu::cold]] Controlled control_without_nesting(EpollSet& set, File* target, const Call& call,
+                                                 const epoll_event& wanted) {
+  {
+    const Locked locked(process_lock);
+    ++bars_on_nesting;
+    for_each_set([](EpollSet& each) {
+      if (each.bells_apart >= 0) do_without_bells(each);
+    });
+  }
+  const Controlled controlled = control_any(set, target, call, wanted);
+  const Locked locked(process_lock);
+  --bars_on_nesting;
+  for (Socket& socket : sockets) {
+    if (socket.is(State::kRing)) review_watches_locked(socket);
+  }
+  return controlled;
+}
+
 }  // namespace
 
 Controlled control_epoll(EpollSet& set, File* target, const Call& call) {
@@ -175,10 +233,15 @@ Controlled control_epoll(EpollSet& set, File* target, const Call& call) {
       !copy(&wanted, pointer<void>(call.arg[3]), sizeof wanted))
     return {make(call), false};
   if (set.shared != nullptr) use_shared_set(set);
-  if (target == nullptr) return Control(set, nullptr, call, wanted).run(false);
-  return target->kind == File::Kind::kEpoll
-             ? control_inner_set(set, as_set(*target), call, wanted)
-             : control_socket(set, static_cast<Socket&>(*target), call, wanted);
+  Controlled controlled = control_any(set, target, call, wanted);
+  if ((controlled.result == -ELOOP || controlled.result == -EINVAL) &&
+      static_cast<int>(call.arg[1]) == EPOLL_CTL_ADD)
+    controlled = control_without_nesting(set, target, call, wanted);
+  if (target == nullptr && set.files_that_tell_once > 0 && set.bells_apart >= 0) {
+    const Locked locked(process_lock);
+    do_without_bells(set);
+  }
+  return controlled;
 }
 
 }  // namespace nearwire::guest

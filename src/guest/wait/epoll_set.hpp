@@ -60,11 +60,12 @@ struct alignas(64) EpollSet : File {
   ScannedChannel scanned[kMostScanned];
 
   SlabPlace slab;
-  bool has_watched_connection;  // so a channel may have been made for it
-  MappingSet mappings;          // * every channel that it listens to
-  MappingSet unscanned;         // those of them that are not in `scanned`
-  uint32_t guests_watches;      // how many
-  uint32_t sleepers_beside;     // see kBeside
+  bool has_watched_connection;    // so a channel may have been made for it
+  MappingSet mappings;            // * every channel that it listens to
+  MappingSet unscanned;           // those of them that are not in `scanned`
+  uint32_t guests_watches;        // how many
+  uint32_t sleepers_beside;       // see kBeside
+  uint32_t files_that_tell_once;  // how many of its watches are for one
   uint32_t suspects_removed;  // watches that have gone, of sockets that a hand-back may have shown as closed
   WatchIndex<&Watch::by_data, &Watch::data> by_data;                    // every watch
   WatchIndex<&Watch::by_descriptor, &Watch::descriptor> by_descriptor;  // those with no target
@@ -151,6 +152,10 @@ inline int place_to_sleep(const EpollSet& set) {
 bool listen_to(EpollSet& set, Mapping& mapping);
 bool listen_for_inner_set(EpollSet& outer, Mapping& mapping);
 bool make_mixed(EpollSet& set);
+// Takes the set out of its private one, and shuts the incoming rings of its sockets.
+void do_without_bells(EpollSet& set);
+// While this is not 0, no set gets a private one. It changes under process_lock.
+[[gnu::visibility("hidden")]] inline constinit uint32_t bars_on_nesting = 0;
 // Takes every bell out of the kernel's set, and closes the private one. `touch_kernel` is false in the child
 // of a fork, where they are the parent's.
 void stop_listening(EpollSet& set, bool touch_kernel);
@@ -174,9 +179,12 @@ bool may_be_registered(const Watch& watch);
 // With process_lock. Whether another process may wait on the set, and so would miss ring bytes.
 bool has_other_user(EpollSet& set);
 void stop_sharing(EpollSet& set);
+// Chooses again who reports each socket that the guest reports in the set, or in a set within it.
+void review_guests_watches(EpollSet& set);
 // With no lock held. Each gives the socket to the kernel if another process would miss its ring's bytes.
 void before_adding(EpollSet& set, Socket& socket);
-void serve_other_users(EpollSet& set, Socket& socket);
+// `needs_new_watch` if a relative's watch from before the change would miss bytes that are now asked for.
+void serve_other_users(EpollSet& set, Socket& socket, bool needs_new_watch);
 
 // ---- set_sleep.cpp, for poll. With no lock held
 

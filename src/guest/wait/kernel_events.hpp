@@ -106,10 +106,16 @@ class KernelEvents {
 
   // Likewise. It returns 0 only if the whole timeout has passed.
   [[gnu::cold, gnu::noinline]] long ask_from_beside(int64_t whole) {
-    const int64_t timeout = std::min(whole, kLongestSleepBeside);
+    const bool may_poll = set_.files_that_tell_once == 0;
+    const bool naps = !may_poll && set_.has_one_shots && set_.guests_watches > 0;
+    const int64_t timeout = std::min(whole, naps ? kMillisecond : kLongestSleepBeside);
     if (*channel::single_threaded != 0) return ask_programs_set(whole, true);
+    if (!may_poll && !naps) {
+      const long received = ask_programs_set(timeout, true);
+      return received == 0 && timeout < whole ? 1 : received;
+    }
     if (const long received = ask_programs_set(0, false); received != 0 || whole == 0) return received;
-    pollfd entry{set_.descriptor, POLLIN, 0};
+    pollfd entry{naps ? -1 : set_.descriptor, POLLIN, 0};
     set_.lock.unlock();
     long result = block_under_mask(
         call_of(SYS_ppoll, &entry, 1, TimeLimit(timeout).argument(), thread_.wait_mask, sizeof(uint64_t)),

@@ -86,7 +86,7 @@ class Poll {
     for (Spinner spinner(&deadline_, list_.count);;) {
       handle_agent_notices();
       long ready = survey();
-      if (ready == 0 && !deadline_.is_immediate()) {
+      if (ready == 0 && !deadline_.is_immediate() && !begins_by_checking_numbers()) {
         if (has_rings_ && spinner.again()) {
           if (for_kernel_ == 0 || std::exchange(has_asked_, true)) continue;
         } else {
@@ -105,6 +105,12 @@ class Poll {
   }
 
  private:
+  // select refuses a descriptor that is closed when it begins, but not one that another thread closes later.
+  bool begins_by_checking_numbers() {
+    return for_select_ && for_kernel_ > 0 && *channel::single_threaded == 0 &&
+           !std::exchange(has_asked_, true);
+  }
+
   // Sets each entry's `revents` from what the guest knows, and returns how many have some.
   long survey() {
     long ready = survey_once();
@@ -220,6 +226,7 @@ class Poll {
   // those.
   long poll_kernel(size_t count, int64_t& timeout) {
     if (timeout == 0 && signal_mask_ == nullptr) return sys(SYS_poll, list_.asked, count, 0);
+    if (timeout != 0 && sleeps_in_select_) return poll_by_select(list_.asked, count, timeout, signal_mask_);
     Thread& thread = front::this_thread();
     if (timeout >= kLongWait && timeout != Deadline::kNever && list_.is_plain_poll) {
       timeout = std::min<int64_t>(timeout / kMillisecond, INT32_MAX) * kMillisecond;
@@ -250,7 +257,7 @@ class Poll {
     count += bells != nullptr ? 1 : 0;
     result = poll_kernel(count, timeout);
     // A signal ends only a wait that has nothing to report.
-    if (result == kRestart && sys(SYS_poll, list_.asked, count, 0) > 0) result = 1;
+    if (result == kRestart && !sleeps_in_select_ && sys(SYS_poll, list_.asked, count, 0) > 0) result = 1;
     // The limit on descriptors binds only a poll that begins.
     if (result == -EINVAL && (for_select_ || has_slept_))
       result = poll_by_select(list_.asked, count, timeout, signal_mask_);
@@ -290,9 +297,10 @@ class Poll {
     const uint32_t counted = entry.events | POLLNVAL | ((entry.events & POLLIN) != 0 ? kAlwaysReported : 0) |
                              ((entry.events & POLLOUT) != 0 ? POLLERR : 0);
     if (for_select_ && events != 0 && (events & counted) == 0) {
-      finding.source = Source::kNone;  // or the kernel would keep returning for it
+      sleeps_in_select_ = true;  // since a poll would keep returning for it
       events = 0;
     }
+    finding.was_open |= events != POLLNVAL;
     entry.revents = static_cast<uint16_t>(events);
     return events != 0;
   }
@@ -419,7 +427,7 @@ class Poll {
     if (*channel::single_threaded != 0) return socket_at(descriptor);
     finding.file = acquire(Kind::kSocket, descriptor);
     finding.is_kept = finding.file != nullptr;
-    finding.was_kept |= finding.is_kept;
+    finding.was_open |= finding.is_kept;
     return static_cast<Socket*>(finding.file);
   }
 
@@ -467,6 +475,7 @@ class Poll {
   bool for_select_;
   bool has_rings_ = false;
   bool has_slept_ = false;
+  bool sleeps_in_select_ = false;
   bool has_asked_ = false;           // the kernel, since it began to spin
   bool has_checked_news_ = false;    // for being stale, in this call
   bool was_dismissed_ = false;       // from its company, so it takes its next sleep alone

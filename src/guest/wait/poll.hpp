@@ -24,7 +24,7 @@ class PollList {
     Source source;    // of its answer. kNone for one that is ignored
     File::Kind told;  // the kind of file that knows of this sleeper, or kFree
     bool is_kept;     // it is a socket, which the sleeper keeps open
-    bool was_kept;    // by any sleep of this call
+    bool was_open;    // at some time in this call
     int in_place;     // a descriptor to poll in its place, or -1
     File* file;       // that one
   };

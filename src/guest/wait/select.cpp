@@ -131,7 +131,7 @@ long select_descriptors(const Call& call) {
     PollList::Entry& entry = list.entries[index];
     if (entry.revents != POLLNVAL) continue;
     // One that was closed during the sleep counts as ready.
-    if (!list.findings[index].was_kept) return -EBADF;
+    if (!list.findings[index].was_open) return -EBADF;
     entry.revents = entry.events;
   }
   return write_sets(call, limit, list);

@@ -6,6 +6,9 @@
 // - when the set is seen outside, where a bell would pass for an event; and
 // - when it has a one-shot watch, since a thread must then take the kernel's events under the set's lock.
 //
+// The kernel polls a nested set's files twice for each event, and limits nesting. A set that would suffer
+// from either does without bells, so its sockets' bytes come by TCP.
+//
 // A thread may already be asleep where it would miss them: on the direct path when the set becomes mixed, or
 // in the program's set when they move apart. It is evicted by a level-triggered bell, which the last such
 // thread takes out again.
@@ -49,6 +52,7 @@ void evict_sleepers(EpollSet& set) {
 }
 
 bool move_bells_apart(EpollSet& set) {
+  if (set.files_that_tell_once > 0 || bars_on_nesting > 0) return false;
   int apart = make_private(open_own(SYS_epoll_create1, EPOLL_CLOEXEC));
   bool is_made = apart >= 0 && register_tagged(apart, set.descriptor, EPOLLIN, Tag::kInnerSet);
   set.mappings.for_each([&](Mapping& mapping) { is_made = is_made && register_bell(apart, mapping); });
@@ -171,6 +175,15 @@ bool make_mixed(EpollSet& set) {
   if (!has_bells) bells_are_scarce.store(true);
   evict_sleepers(set);
   return has_bells;
+}
+
+void do_without_bells(EpollSet& set) {
+  bells_are_scarce.store(true);
+  drop_bells(set, true);
+  give_up_bells_apart(set);
+  review_guests_watches(set);
+  const Locked locked(set.lock);
+  if (set.is_mixed) evict_sleepers(set);
 }
 
 bool listen_to(EpollSet& set, Mapping& mapping) {

@@ -382,7 +382,7 @@ void before_adding(EpollSet& set, Socket& socket) {
 }
 
 // A relative has no watch for the change. One that has yet to use the set sees to that when it does.
-void serve_other_users(EpollSet& set, Socket& socket) {
+void serve_other_users(EpollSet& set, Socket& socket, bool needs_new_watch) {
   if (kernel_tells_all(socket) || !has_buffered(socket)) return;
   bool is_unheard = false;
   {
@@ -391,7 +391,12 @@ void serve_other_users(EpollSet& set, Socket& socket) {
     const Locked watched(socket.watches_lock);
     is_unheard = is_unheard || is_used_elsewhere(socket);
   }
-  if (HandBackPatience patience; is_unheard) set_help.hand_back(socket, patience);
+  if (HandBackPatience patience; is_unheard)
+    (needs_new_watch ? set_help.hand_back : set_help.hand_back_watched)(socket, patience);
+}
+
+void review_guests_watches(EpollSet& set) {
+  close_rings(set, nullptr);
 }
 
 void stop_sharing(EpollSet& set) {
@@ -432,6 +437,7 @@ void sets_after_fork_in_parent() {
 void sets_after_fork_in_child() {
   forget_watches_holder();
   forget_number_takers();
+  if (bars_on_nesting != 0) bars_on_nesting = 0;
   for (Socket& socket : sockets) forget_polling_threads(socket);
   front::this_thread().waits.held.count = 0;
   live_mappings.for_each([](Mapping& mapping) { mapping.their_bell_lock.forget_holder(); });

@@ -142,15 +142,20 @@ void free_watch(Watch& watch) {
   } else {
     watch.set->by_data.remove(watch);
     watch.set->by_descriptor.remove(watch);
+    if (watch.tells_once) --watch.set->files_that_tell_once;
   }
   watch.set = nullptr;
   watches.give_back(watch);
 }
 
-void free_watch_without_target(EpollSet& set, int descriptor) {
+Watch* watch_without_target(EpollSet& set, int descriptor) {
   Watch* watch = set.by_descriptor.chain_of(descriptor);
   while (watch != nullptr && watch->descriptor != descriptor) watch = watch->by_descriptor.next;
-  if (watch != nullptr) free_watch(*watch);
+  return watch;
+}
+
+void free_watch_without_target(EpollSet& set, int descriptor) {
+  if (Watch* watch = watch_without_target(set, descriptor)) free_watch(*watch);
 }
 
 bool catch_up(Watch& watch) {
@@ -235,7 +240,8 @@ int current_descriptor(const Watch& watch) {
 bool confirm_twin(Watch& watch) {
   const auto is_there = [](const Watch& other) {
     return other.target != nullptr ||
-           (current_descriptor(other) >= 0 && poll_now(other.descriptor, other.events & kEventBits) != 0) ||
+           (!other.tells_once && current_descriptor(other) >= 0 &&
+            poll_now(other.descriptor, other.events & kEventBits) != 0) ||
            may_be_registered(other);
   };
   for (Watch* next = watch.set->by_data.chain_of(watch.data); next != nullptr;) {
@@ -274,7 +280,7 @@ void expose(EpollSet& set) {
       if (std::exchange(watch->is_muted, false)) align_kernel(*watch);
     }
   }
-  if (set.is_mixed) make_mixed(set);
+  if (set.is_mixed && !make_mixed(set) && set.has_process_bell) do_without_bells(set);
 }
 
 void review_watches_locked(Socket& socket) {

@@ -30,6 +30,7 @@ void free_watch(Watch& watch);
 // The closing of such a file is not seen, so its watch lasts until the number is used in the set again,
 // or until it is in the way as a twin.
 void free_watch_without_target(EpollSet& set, int descriptor);
+Watch* watch_without_target(EpollSet& set, int descriptor);
 // Lists a new or changed watch of the guest's for what its target already has. True if it has anything.
 bool catch_up(Watch& watch);
 // Gives the watch to the guest or to the kernel, as its socket now requires. `may_hear` is false if its ring

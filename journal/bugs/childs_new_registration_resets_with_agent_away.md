@@ -1,0 +1,11 @@
+# A child's new registration resets a connection with no agent
+
+**Found by.** A model, while it fixed a tester's find.
+
+**How it showed.** A request is unread and the agent frozen. A forked child removes the socket from the set that its parent uses, and adds it again. The connection is reset.
+
+**Cause.** The parent has no watch for the new registration, so the kernel needs the bytes. Only the agent can hand them back.
+
+**Fix.** None was tried. This is what remains of [a wider bug](childs_epoll_change_resets_with_agent_away.md). The parent would have to be woken, and to rebuild its watches from the kernel's list.
+
+**Test.** `tests/bugs/epoll/childs_new_registration_resets_with_agent_away.py`
