@@ -37,7 +37,7 @@ constexpr uint32_t kNoCall = UINT32_MAX;
 
 // Calls `visit(opcode, offset, end, target)`.
 template <typename Visit>
-void for_each_relative_address(Code code, Visit visit) {
+[[gnu::always_inline]] inline void for_each_relative_address(Code code, Visit visit) {
   for_each_match(code, kRelativeAddresses, [&](uint32_t offset) {
     const uint8_t opcode = code[offset];
     const uint64_t end = offset + ((opcode & 0xfe) == 0xe8 ? 1 : 2) + sizeof(int32_t);
@@ -48,7 +48,7 @@ void for_each_relative_address(Code code, Visit visit) {
 // Symbols, pointers and the other tables of jumps. A file that can be loaded anywhere has a relocation for
 // each pointer, and addresses so small that its constants would often pass for them.
 template <typename Visit>
-void for_each_stored_address(const FileImage& file, Visit visit) {
+[[gnu::always_inline]] inline void for_each_stored_address(const FileImage& file, Visit visit) {
   const bool is_fixed = file.headers->header().e_type == ET_EXEC;
   bool has_bare_relocations = false;  // which leave each address in its pointer
   Elf64_Shdr section = {};
@@ -139,7 +139,8 @@ Code FileImage::loaded_from(uint64_t address) const {
   return {};
 }
 
-bool is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code, const FileImage& file) {
+bool Sites::is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code,
+                          const FileImage& file) {
   const uint64_t first = file.address_of(constants.data());
   const uint64_t base = file.address_of(code.data());
   bool is_found = false;

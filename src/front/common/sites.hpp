@@ -114,10 +114,6 @@ struct FileImage {
   [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
 
-// Whether instructions lead to one of these offsets, which are in order, from an address among the constants
-// that the file names or stores.
-bool is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code, const FileImage& file);
-
 // The sites of one stretch of code, in order of address.
 class Sites {
  public:
@@ -138,6 +134,11 @@ class Sites {
 
  private:
   struct Workspace;
+
+  // Whether instructions lead to one of these offsets, which are in order, from an address among the
+  // constants that the file names or stores.
+  static bool is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code,
+                            const FileImage& file);
 
   void consider(uint32_t offset);
   bool is_instruction_at(uint32_t offset);
