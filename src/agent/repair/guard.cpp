@@ -33,11 +33,27 @@ void Guard::load_modules() {
   rehearsal.commit(netlink);
 }
 
-Guard::Guard(int family, uint32_t id)
-    : netlink_(NETLINK_NETFILTER),
+Netlink Guard::socket_from(Spares* spares) {
+  if (spares == nullptr) return Netlink(NETLINK_NETFILTER);
+  const std::lock_guard lock(spares->mutex_);
+  if (spares->sockets_.empty()) return Netlink(NETLINK_NETFILTER);
+  Netlink spare = std::move(spares->sockets_.back());
+  spares->sockets_.pop_back();
+  return spare;
+}
+
+Guard::Guard(int family, uint32_t id, Spares* spares)
+    : spares_(spares),
+      netlink_(socket_from(spares)),
       family_(family == AF_INET ? NFPROTO_IPV4 : NFPROTO_IPV6),
       owned_("nearwire-guard-" + std::to_string(gettid())),
       lasting_("nearwire-lasting-guard-" + std::to_string(id)) {}
+
+Guard::~Guard() {
+  if (spares_ == nullptr || is_raised_ || !was_lifted_) return;
+  const std::lock_guard lock(spares_->mutex_);
+  spares_->sockets_.push_back(std::move(netlink_));
+}
 
 void Guard::raise(std::span<const Flow> flows, Time lapse, bool must_have_stood) {
   Transaction transaction(family_);
@@ -62,6 +78,7 @@ void Guard::lift() {
   transaction.table(NFT_MSG_DELTABLE);
   transaction.commit(netlink_);
   is_raised_ = false;
+  was_lifted_ = true;
 }
 
 }  // namespace nearwire::sockets

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -26,8 +27,20 @@ class Guard {
   // hand-back. It changes no firewall.
   static void load_modules();
 
-  // Destruction waits some milliseconds for the kernel to free the tables.
-  Guard(int family, uint32_t id);
+  // The netlink sockets of one namespace's Guards that have been lifted, for its next ones. Closing one waits
+  // tens of milliseconds for the kernel to free the tables, and holds up all that namespace's Guards
+  // meanwhile.
+  class Spares {
+    friend Guard;
+    std::mutex mutex_;
+    std::vector<Netlink> sockets_;
+  };
+
+  // `spares` must outlive it. With none, it closes its own socket.
+  Guard(int family, uint32_t id, Spares* spares = nullptr);
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+  ~Guard();
 
   // A packet that has just passed the hook may still reach its socket, but no answer to it gets out. With
   // `must_have_stood`, throws unless an earlier Guard's lasting table is still there.
@@ -37,11 +50,15 @@ class Guard {
   void lift();
 
  private:
+  static Netlink socket_from(Spares* spares);
+
+  Spares* spares_;
   Netlink netlink_;
   uint16_t family_;
   std::string owned_;
   std::string lasting_;
   bool is_raised_ = false;
+  bool was_lifted_ = false;
 };
 
 }  // namespace nearwire::sockets

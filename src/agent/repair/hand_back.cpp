@@ -94,7 +94,11 @@ class Reservation {
 class Attempt {
  public:
   Attempt(Note& note, NoteFile& file, int socket, const Oversight& oversight)
-      : note_(note), file_(file), socket_(socket), oversight_(oversight), guard_(family(), note.attempt) {}
+      : note_(note),
+        file_(file),
+        socket_(socket),
+        oversight_(oversight),
+        guard_(family(), note.attempt, oversight.spares) {}
 
   void begin(std::string_view bytes) {
     if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)

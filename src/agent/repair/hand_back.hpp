@@ -7,6 +7,7 @@
 #include <functional>
 #include <string_view>
 
+#include "agent/repair/guard.hpp"
 #include "protocol/wire/marks.hpp"
 
 namespace nearwire::sockets {
@@ -27,6 +28,7 @@ struct Oversight {
   std::function<void()> done = [] {};
   // Called before that, and before the note goes, if the peer has not yet been heard from.
   std::function<void(const Probe&)> unanswered = [](const Probe&) {};
+  Guard::Spares* spares = nullptr;  // of the socket's namespace
 };
 
 // Blocks for some milliseconds, in which no other holder may use the socket. The stream's positions

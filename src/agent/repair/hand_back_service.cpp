@@ -60,7 +60,7 @@ struct Prober {
 };
 
 void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem::path& notes,
-           const Prober& unanswered) {
+           const Prober& unanswered, Guard::Spares& spares) {
   std::optional<Exclusive> exclusive;
   const auto reply = [&](int error) {
     exclusive.reset();
@@ -86,7 +86,7 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
       return has_mark(socket, wire::kWantedMark, request.message.number);
     };
     hand_back(socket, content_of(memfd), request.message.error,
-              {notes, is_wanted, [&] { reply(0); }, std::cref(unanswered)});
+              {notes, is_wanted, [&] { reply(0); }, std::cref(unanswered), &spares});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -124,7 +124,7 @@ std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder)
 HandBackService::HandBackService(const std::filesystem::path& store)
     : notes_(store / kFolderName), probes_(store / "probes") {}
 
-const HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
+HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
   std::erase_if(queues_, [](const auto& entry) {
     return entry.second.requests.await_idle({}) && entry.second.probes.await_idle({});
   });
@@ -134,11 +134,14 @@ const HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
 std::vector<base::Descriptor> HandBackService::submit(Request request) {
   const uint64_t vm = namespace_of(request.connection.get());
   std::vector<base::Descriptor> refused;
-  if (const Queues& queues = queues_of(vm); queues.requests.waiting() < kWaitingPerVm) {
+  if (Queues& queues = queues_of(vm); queues.requests.waiting() < kWaitingPerVm) {
     const Prober prober{queues.probes, probes_, request.netns};
-    queues.requests.add([vm, request = std::move(request), notes = notes_, prober]() mutable {
-      serve(vm, request, notes, prober);
-    });
+    auto spares = queues.spares.lock();
+    if (!spares) queues.spares = spares = std::make_shared<Guard::Spares>();
+    queues.requests.add(
+        [vm, request = std::move(request), notes = notes_, prober, spares = std::move(spares)]() mutable {
+          serve(vm, request, notes, prober, *spares);
+        });
     return refused;
   }
   answer(request.connection, EAGAIN);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "agent/repair/guard.hpp"
 #include "base/descriptor.hpp"
 #include "base/jobs.hpp"
 #include "protocol/wire/messages.hpp"
@@ -55,9 +56,10 @@ class HandBackService {
   struct Queues {
     base::JobQueue requests{kThreadsPerVm, base::JobQueue::Growth::kAtOnce};
     base::JobQueue probes{1};
+    std::weak_ptr<Guard::Spares> spares;  // the requests own them
   };
 
-  const Queues& queues_of(uint64_t vm);
+  Queues& queues_of(uint64_t vm);
 
   std::filesystem::path notes_;
   std::filesystem::path probes_;
