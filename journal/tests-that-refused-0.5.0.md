@@ -1,0 +1,31 @@
+# The tests that kept 0.5.0 from landing
+
+CI refused this release four times, each time for one or two of about 900 tests. An outside model looked for the causes on 0.4.0, and the rates before are its figures unless a row says otherwise.
+
+| Test | Cause | Before | Change | After |
+|---|---|---|---|---|
+| `uninstall_under_load_...` | On a fast machine its calls used up the client's 28,232 ports | 2 of 2 with fast programs, and 0 of 16 on busy cores | Each caller has its own server address, and a caller's exception is a wrong answer | 0 of 20 on busy cores, where the old test passed too. The outside model had 0 of 2 with 4,000 ports, against 6 of 6 |
+| `hand_back_swallows_reset_...` | [One unanswered probe hung the reader](bugs/lost_probe_after_hand_back_hangs_reader.md). That CI met a closing listener is a guess | 0 of 225, but 23 of 23 with the loss forced | The probe is repeated until it is answered | That entry has the rates |
+| `kernel.debian.cases` | The first hand-back after a boot waited for a module. Three more cases failed on busy cores. CI's log did not name the case | 10 of 11 boots beside busy loops | The agent loads the module before it pairs. The other three are below | The new script failed 0 of 20 |
+| `backstop.programs` | [The lab's migration looked like an unseen close](emulated-tests-that-failed-by-chance.md) | 2 of 16, in our runs | It was fixed earlier. It now has cores of its own too | 0 of 41 |
+| `agent_commands` | [No answer waited for the export](bugs/killed_agent_forgets_its_last_change.md) | 0 of 74, but 10 of 10 of our script | It was fixed earlier. A new agent now also waits for a dying one's lock, which it did for only 1 s | No failure since |
+| `agent_restarts` | [The first hunt](tests-that-failed-by-chance.md) traced and fixed it | 0 of 329 on 0.4.0 | The same wait for the lock | No failure since. We did not loop it again |
+| `upgrade_installed`, which has refused nothing | Its clean-up killed a child that had just ended | Once | `kill_listed` allows that. One test of the lab had the same mistake | Not looped |
+
+## The other cases on Debian's kernel
+
+- `StoppedCall`'s tracer waited 10 s for its thread. Under emulation it already waits 100 s, so we left it.
+- `HoldersThatSpliceAtOnce...` took up to 42 s of its 60. Now that [the kernel splices](bugs/killed_splicer_repeats_bytes.md), it takes under 1 s on idle cores.
+- `IdleWaitsUseNoProcessor` failed 4 of 100 runs on plain TCP, since an emulated core is charged for its waits for a real one. It now sums ten rounds of the same waits, against the same quarter of the time. We did not measure its new rate under emulation.
+
+## The suite
+
+Sixteen emulators ran in the phase where all tests share the cores, and builds ran beside the tests that need quiet. Four downloads were made by whichever test came first.
+Now builds and downloads have a phase before any test, and each emulator has cores of its own. The shared phase starts half as many tests at once.
+Pinning each of its tests was weighed and not built, since many need more cores for a moment than they use on average.
+The tests of the package still fetch its dependencies themselves, and many tests compile a small program.
+
+A failed test now prints its processes' stacks, their namespaces' sockets and the ends of their logs, before it is taken down. Those lines start with `evidence:`.
+A shell script has taken its lab down by then, so it prints them only if it runs out of time.
+
+`restarts_and_a_move_add_up` used to start again if it had failed and its arrival had been late. It now judges the arrival before it knows the outcome.
