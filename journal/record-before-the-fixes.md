@@ -1,4 +1,4 @@
-# The record of t-record
+# A record of clients' calls, before the fixes
 
 Code 1e41e3e5, unchanged, on cores 3-6 of a busy machine (load 30 to 50). Linux 6.18 with no backstop. CRIU ran on Debian's kernel under emulation.
 

@@ -1,0 +1,11 @@
+# `doctor` passes although pings are blocked
+
+A model found it in 0.4.0, as an independent tester.
+
+**How it shows.** `doctor` passes on a host whose firewall drops pings. A freeze of that host's agent can then be taken for its death.
+
+**Cause, as read.** The agents' own datagrams count as answers in the check of the fleet.
+
+**Fix.** It is open, and none has been tried yet.
+
+**Test.** `tests/bugs/monitoring/doctor_passes_with_pings_blocked.py`

@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: With no agent, a program that inherits unread ring bytes through `exec` gets `ECONNRESET` if all its sockets have numbers above 1,023.
+# Harm: reset
+# Rank: 45
+"""A program executes a reader with ring bytes unread at descriptor 1500, while the agent is frozen.
+
+Control: the descriptor is 1000.
+"""
+
+from rig.pair import CONTROL, End, connect, need_ring_bytes, nw, run
+
+NUMBER = 1000 if CONTROL else 1500
+READER = f"""
+import json, os
+try:
+    print(json.dumps(os.read({NUMBER}, 100).decode()))
+except OSError as error:
+    print(json.dumps(error.strerror))
+"""
+
+
+def main():
+    writer, holder = End("vm0"), End("vm1")
+    connect(writer, holder)
+    holder(f"old, c = c, socket.socket(fileno=os.dup2(c.fileno(), {NUMBER}))\nold.close()")
+    writer("c.send(b'unread')")
+    need_ring_bytes(holder)
+    nw("lab", "pause", "host0")
+    came = holder(f"os.execv(sys.executable, [sys.executable, '-c', {READER!r}])")
+    nw("lab", "resume", "host0")
+    print(f"expected: unread\ncame:     {came}")
+    return came != "unread"
+
+
+run(main)
