@@ -52,6 +52,7 @@ class Wait {
       moves.catch_up();
       set_.lock.lock();
     }
+    ++set_.batches;  // what the kernel has said need not hold for a later call
     if (set_.sleepers > 0) hand_over(set_);
     // The spinner has settled by now, so these count towards the next spin.
     if (result > 0) thread_.waits.spin.count_events(result);
