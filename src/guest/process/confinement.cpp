@@ -136,7 +136,7 @@ void keep_process_on_tcp(Reason reason) {
     set_process_barrier(reason);
     for (Socket& socket : sockets) {
       if (socket.kind != File::Kind::kSocket || socket.descriptor < 0) continue;
-      bar_from_rings(socket, reason);
+      bar_for_kernel(socket, reason);
       owe_hand_back(socket);
     }
   }

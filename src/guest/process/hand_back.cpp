@@ -354,10 +354,20 @@ bool try_to_pin_for_call(Socket& socket) {
   return false;
 }
 
+// A registered file or an asynchronous request outlasts its descriptor, and so this process's mark. Only the
+// kernel's count can then tell a relative that it is the only holder. A later child inherits the barrier.
+void bar_for_kernel(Socket& socket, wire::Reason reason) {
+  const bool may_outlast_mark = reason == wire::Reason::kIoUring || reason == wire::Reason::kUnknownCall;
+  if (may_outlast_mark && socket.holders.has_relatives() &&
+      socket.holders.census(socket.descriptor) != Census::kAlone)
+    socket.holders.disown(socket.descriptor);
+  bar_from_rings(socket, reason);
+}
+
 void pin_to_kernel(Socket& socket, wire::Reason reason) {
   {
     const Locked locked(process_lock);
-    bar_from_rings(socket, reason);
+    bar_for_kernel(socket, reason);
   }
   HandBackPatience patience;
   hand_back(socket, patience);

@@ -40,6 +40,8 @@ void hand_back_or_reset(Socket& socket, HandBackPatience& patience);
 // fails.
 void hand_back_for_set(Socket& socket, HandBackPatience& patience);
 
+// The first half of `pin_to_kernel`, with process_lock.
+void bar_for_kernel(Socket& socket, wire::Reason reason);
 // The socket stays on TCP for good, and the kernel has all its unread bytes.
 void pin_to_kernel(Socket& socket, wire::Reason reason);
 // The same for a call that has answered kHandBackFirst. If this is false, that call fails and nothing else.
