@@ -168,6 +168,7 @@ long copy_descriptor(const Call& call) {
   }
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
+  if (replaces && from != onto) hand_back_for_vfork_children(onto);
   if (replaces && from != onto) OtherFile::give_back_number(onto);
   const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
   const Locked locked(process_lock);
@@ -205,6 +206,7 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   hand_back_for_next_program(descriptor);
+  hand_back_for_vfork_children(descriptor);
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {

@@ -15,7 +15,9 @@
 #include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -151,6 +153,14 @@ void before_copy(const Call& call) {
   for_each_connection_of_child([&](Socket& socket) { do_without_slot(socket, patience); });
 }
 
+bool has_vfork_child() {
+  if (!are_slots_held_off()) return false;
+  for (const Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread->is_taken && thread->in_vfork) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RaisedLimit::RaisedLimit() {
@@ -177,7 +187,10 @@ SocketInUse::SocketInUse(int descriptor) {
   {
     const Locked locked(process_lock);
     socket_ = socket_with_cookie(cookie);
-    if (socket_ == nullptr) return;
+    if (socket_ == nullptr) {
+      if (thread.vfork_loan.may_lack_bytes && find_mark(descriptor, wire::kDiscardMark)) spoil(descriptor);
+      return;
+    }
     thread.vfork_loan.file = socket_;
   }
   const int own = socket_->descriptor;
@@ -251,6 +264,27 @@ long dispatch_in_vfork_child(const Call& call) {
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
+void hand_back_for_vfork_children(int descriptor) {
+  const Socket* known = socket_at(descriptor);
+  if (known == nullptr || !known->holders.may_be_shared() || is_kernels_alone(*known)) return;
+  {
+    const Locked locked(process_lock);
+    await_end_of_loans(descriptor);
+    if (known->descriptor_count != 1 || !has_vfork_child()) return;
+  }
+  const SocketInUse closing(descriptor);
+  Socket* socket = closing.get();
+  if (socket == nullptr) return;
+  if (try_to_end_rings_and_save(*socket)) {
+    if (socket->saved.load() == nullptr || buffered_bytes(*socket) == 0) return;
+    if (HandBackPatience patience; is_agent_there() && try_hand_back(*socket, patience)) return;
+  }
+  const Locked locked(process_lock);
+  if (!set_lasting_mark(socket->descriptor, wire::kDiscardMark)) fail_visibly(socket->descriptor);
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older)
+    thread->vfork_loan.may_lack_bytes = true;
+}
+
 // It has no limit, since the socket's next number may be another connection's in the child.
 void await_end_of_loans(int descriptor) {
   for (;;) {
@@ -271,6 +305,7 @@ void begin_vfork_loan(Thread& thread) {
   uint8_t tag = VforkLoan::kFirstTag;
   while (tag != 0 && in_use[tag]) ++tag;
   thread.vfork_loan.tag = tag;
+  thread.vfork_loan.may_lack_bytes = false;
   thread.vfork_loan.parent.begin_to_show();
 }
 

@@ -58,6 +58,10 @@ bool lend_if_set(int descriptor);
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 
+// Before the program closes or replaces a socket's last descriptor, with no lock held. A child may have a
+// copy, and will find no record of the unread bytes. If no agent hands them back, its copy fails visibly.
+void hand_back_for_vfork_children(int descriptor);
+
 // Before the program closes or replaces a descriptor. A child that is at work on its socket has no other
 // number for it. With process_lock, which it lets go of while it waits.
 void await_end_of_loans(int descriptor);
