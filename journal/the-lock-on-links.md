@@ -28,4 +28,4 @@ We wrongly took that wait for the cause of [another failure](bugs/queue_delays_v
 | Look on another thread, and use the last answer | A pause that begins meanwhile would count as silence |
 
 A VM that is otherwise idle and lacks its peer's link address sends one packet a second, so it still looks. So does one that uses [several links](bugs/bridged_vm_in_pause_reads_reset.md). The test is `Sweeps.AVmCountsAsUnpluggedOnlyOnceItsQuestionsHaveNotLeft`.
-No script holds that lock, since it would stall every other test.
+Only [one script](bugs/held_lock_on_links_kills_worker.md) holds that lock. It runs in the emulator, since it would stall every other test.

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <optional>
@@ -85,6 +86,15 @@ void await_children() {
 
 bool is_runnable(pid_t process) {
   return Process(process).read("status").find("\nState:\tR") != std::string::npos;
+}
+
+// Whether it waits for the lock on links, or for a grace period. Others on the machine decide how long that
+// takes, and not even SIGKILL ends the wait, so no successor could start sooner.
+bool waits_for_whole_machine(pid_t process) {
+  const std::string function = Process(process).read("wchan");
+  return std::ranges::any_of(
+      std::array{"rtnl", "rtnetlink", "netlink_dump", "wait_rcu_gp", "synchronize_rcu"},
+      [&](const char* part) { return function.find(part) != std::string::npos; });
 }
 
 base::Descriptor catch_signals() {
@@ -177,6 +187,7 @@ class Supervisor {
         if (!tether_) return kill(worker_, SIGKILL), W_EXITCODE(0, SIGKILL);
         ++missed;
         missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
+        if (waits_for_whole_machine(worker_)) missed = missed_asleep = 0;
       }
       if (hear_worker()) missed = missed_asleep = 0;
       take_signals();
