@@ -1,5 +1,7 @@
 # Go on one thread
 
+This design was removed before 0.5.0, because solos [made timers late](bugs/shortened_go_deadline_fires_late.md).
+
 A figure is the gain in requests per CPU-second over TCP's, and then p99 over TCP's, at about 40% of TCP's peak. Each is one round in which the designs took
 alternating turns, on 8 cores of a busy KVM guest with Linux 7.3. Compare figures only within a table's column, and distrust differences under 5%.
 

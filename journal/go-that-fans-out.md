@@ -1,5 +1,7 @@
 # Go that fans out
 
+This design was removed before 0.5.0, because solos [made timers late](bugs/shortened_go_deadline_fires_late.md).
+
 [The last section](#telling-a-fan-out-from-other-computing) has the present design, which replaces the changes A to C.
 
 ## The problem

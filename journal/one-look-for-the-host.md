@@ -1,5 +1,7 @@
 # One look for the whole host
 
+This design was removed before 0.5.0, because solos [made timers late](bugs/shortened_go_deadline_fires_late.md).
+
 ## The problem
 
 During a [solo](go-on-one-thread.md), each Go program's monitor woke every 3 ms to see whether a turn had run long. We varied that interval to learn what a quicker look would cost, and found that

@@ -11,10 +11,6 @@ target_link_libraries(raw_held_wakes_test nearwire_base GTest::gtest_main)
 add_test(NAME raw.held_wakes COMMAND raw_held_wakes_test)
 set_tests_properties(raw.held_wakes PROPERTIES TIMEOUT 120)
 
-add_executable(raw_solo_test solo_test.cpp)
-target_link_libraries(raw_solo_test nearwire_base GTest::gtest_main)
-add_test(NAME raw.solo COMMAND raw_solo_test)
-
 # raw_program(NAME SOURCE LINKING [DEFINITION]) builds raw_NAME with glibc.
 function(raw_program name source linking)
   add_executable(raw_${name} ${source})
@@ -87,9 +83,6 @@ add_pytest(raw.go_children test_go_programs.py SELECT front_end)
 set_quiet(raw.c_programs raw.go_children)
 # Its threads spin while they wait for each other, which takes minutes unless each has a core.
 set_quiet(raw.unharmed)
-add_pytest(raw.go_solo test_go_solo.py)
-# A solo ends whenever its thread waits a millisecond for a core.
-set_quiet(raw.go_solo)
 add_pytest(raw.go_library test_go_library.py TIMEOUT 1800)
 # Go's tests use every core, and some give up when one step takes 100 ms.
 # On four cores the endless writers of net/http outrun their readers, and half of the bytes spill.

@@ -25,8 +25,6 @@ constexpr double kComputing = 0.2;
 // time without doing so may have many threads that compute on one core. It is looked at this often.
 constexpr int kMostUnjudged = 10;
 constexpr auto kGlanceInterval = std::chrono::milliseconds(10);
-// With fewer turns a second than this among them, Go programs' own looks cost less than the agent's would.
-constexpr double kFewestTurnsForVigils = 400;
 // Processes that use less than this share of their cores hardly miss their homes during a restart. See
 // journal/placement-trials.md.
 constexpr double kNeedsHomes = 0.2;
@@ -107,7 +105,6 @@ void Homes::remove(wire::Home& shared) {
   if (found == households_.end()) return;
   shared.plan.store(0);
   evict(found->second);
-  vigils_.drop(shared.vigil);
   households_.erase(found);
   if (!households_.empty()) return;
   timer_.cancel();
@@ -204,7 +201,6 @@ void Homes::plan() {
       members[index]->dweller = std::move(dwellers[index]);
     }
   }
-  choose_vigils();
   bystander_.avoid(cores_in_use());
   publish_plan();
 }
@@ -212,18 +208,6 @@ void Homes::plan() {
 void Homes::publish_plan() {
   plan_ = std::max(plan_ + 1, 1U);
   for (auto& [shared, household] : households_) shared->plan.store_release(plan_);
-}
-
-void Homes::choose_vigils() {
-  std::vector<wire::Vigil*> wanted;
-  double turn_rate = 0;
-  for (auto& [shared, household] : households_) {
-    if (shared->vigil.is_wanted.exchange(0) == 0) continue;
-    wanted.push_back(&shared->vigil);
-    turn_rate += household.dweller.turn_rate;
-  }
-  if (turn_rate < kFewestTurnsForVigils) wanted.clear();
-  vigils_.keep(wanted);
 }
 
 // True if the process is to be planned for.

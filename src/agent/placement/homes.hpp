@@ -9,7 +9,6 @@
 #include "agent/placement/bystander.hpp"
 #include "agent/placement/idle_meter.hpp"
 #include "agent/placement/planner.hpp"
-#include "agent/placement/vigils.hpp"
 #include "protocol/wire/home.hpp"
 
 namespace nearwire::agent {
@@ -19,7 +18,7 @@ class Homes {
   // Runs a job on the thread of the process's own VM, since the process decides how long it takes.
   using Aside = std::function<void(std::function<void()>)>;
 
-  explicit Homes(asio::io_context& loop) : timer_(loop), vigils_(loop) {}
+  explicit Homes(asio::io_context& loop) : timer_(loop) {}
 
   // Before the first `add`.
   void set_enabled(bool enabled) { is_enabled_ = enabled; }
@@ -58,12 +57,10 @@ class Homes {
   void release_busy_threads();
   void plan();
   void publish_plan();
-  void choose_vigils();
   [[nodiscard]] bool measure(Household& household, double seconds) const;
   static void evict(Household& household);
 
   asio::steady_timer timer_;
-  Vigils vigils_;
   std::map<wire::Home*, Household> households_;
   std::map<decltype(wire::Cores::words), Planner> planners_;  // by the cores that their processes may use
   IdleMeter idle_;

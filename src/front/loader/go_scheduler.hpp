@@ -3,8 +3,7 @@
 // Go wakes a parked thread whenever a goroutine becomes ready and a processor is idle. That costs the waker
 // more than a request does on rings, and spreads a few connections over every core. So while rings are busy
 // the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go counts the
-// thread as running meanwhile, and wakes no other in its place. While one thread can do all the work, the
-// wake-ups stay held as it sleeps too (solo.hpp).
+// thread as running meanwhile, and wakes no other in its place.
 //
 // Go's monitor thread takes such naps, and so does a thread that waits to steal a goroutine. Each ends by
 // rousing a core, most often to find nothing to do. So while rings are busy they are stretched to 200 us.

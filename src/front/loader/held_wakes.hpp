@@ -15,14 +15,8 @@ class HeldWakes {
   // `action` must return, and soon.
   template <typename Action>
   void watch_during(Action action) {
-    begin_watch();
+    watchers_.fetch_add(1);
     action();
-    end_watch();
-  }
-
-  // Some thread must be sure to end it soon.
-  void begin_watch() { watchers_.fetch_add(1); }
-  void end_watch() {
     watchers_.fetch_sub(1);
     release();
   }

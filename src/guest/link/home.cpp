@@ -40,6 +40,7 @@ constexpr int64_t kCrampedPercent = 80;
 
 constinit struct {
   Lock lock;
+  bool refuses_placement;
   bool has_residents;    // some thread may be at home or in a seat
   uint32_t stay;         // rises whenever `taken` changes
   int birth_credit;      // it changes without the lock, since a race loses only a little
@@ -201,6 +202,7 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
 
 // Whether an agent places the process, and the process may follow it. If not, it has left.
 bool may_be_placed(int64_t now) {
+  if (household.refuses_placement) return false;
   const uint32_t plan = mailbox->home.plan.load();
   if (plan != household.plan) household.plan_seen_at = now;
   household.plan = plan;
@@ -318,6 +320,10 @@ void leave_seat(Thread& thread) {
   const Locked locked(household.lock);
   release_self(thread);
   thread.waits.home.is_seated = false;
+}
+
+void refuse_placement() {
+  household.refuses_placement = true;
 }
 
 void leave_home() {

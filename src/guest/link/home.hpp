@@ -34,7 +34,7 @@ namespace nearwire::guest {
 // A turn is late if its bytes waited this long for it, or if the turn before took four times as long.
 inline constexpr uint64_t kLateTurn = to_ticks(700 * kMicrosecond);
 
-// Where several threads of a process wait for rings, as in Go or a pool of workers, one also sleeps elsewhere
+// Where several threads of a process wait for rings, as in a pool of workers, one also sleeps elsewhere
 // between its waits, so its turns' lengths say nothing. Its bytes may wait this many times as long, since it
 // also queues behind the others. What shows that such a process needs more cores is its CPU time.
 inline constexpr int64_t kPatienceInCompany = 2;
@@ -69,6 +69,9 @@ inline void note_waking(Thread& thread) {
 // For the calling thread. Both ends of a connection give the same `number`.
 void take_seat(Thread& thread, uint64_t number);
 void leave_seat(Thread& thread);
+
+// Before the program starts. The process then takes no home and no seat.
+void refuse_placement();
 
 // Before a call that reads or sets an affinity or a policy, or starts a child or a program.
 void leave_home();

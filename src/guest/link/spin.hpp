@@ -21,16 +21,11 @@ inline bool is_busy(const WaitState& state) {
 // A yield that finds nobody else to run is over sooner than this.
 inline constexpr int64_t kEmptyYield = 1500;
 
-// In nanoseconds.
-inline int64_t cpu_time(clockid_t clock) {
-  timespec time{};
-  sys(SYS_clock_gettime, clock, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
-
-// What threads on other cores have used since the kernel's last tick is missing.
+// In nanoseconds. What threads on other cores have used since the kernel's last tick is missing.
 inline int64_t process_cpu_time() {
-  return cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+  timespec time{};
+  sys(SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
 }
 
 // Yields the core once, outside a wait. False if yields are barred for now.

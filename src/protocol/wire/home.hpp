@@ -10,7 +10,6 @@
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
-#include "protocol/wire/vigil.hpp"
 
 namespace nearwire::wire {
 
@@ -66,7 +65,6 @@ struct Home {
   Cores allowed;                         // guest: the affinity that its threads have without a home
   Cores taken;                           // guest: the affinity that it has given some threads, or empty
   Cores seats;                           // guest: the cores that are each the whole affinity of some thread
-  Vigil vigil;
 };
 
 }  // namespace nearwire::wire
