@@ -245,6 +245,8 @@ class Builder {
     window.rcv_wnd += kLargestPacket;
     set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
     set_tcp(socket_, TCP_QUICKACK, kThisOnce);
+    // If it had gone already, the window would stay moved, and the peer's keepalives would get no answer.
+    restore_windows();
   }
 
   void restore_urgent(char byte, bool unread) {
