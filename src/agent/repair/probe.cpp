@@ -101,6 +101,8 @@ bool Probe::send_unless_answered() {
   const Clock::time_point asked = Clock::now();
   const auto socket = Diag().find(flow_, cookie_, steering_.interface, true);
   if (!socket || socket->inode == 0 || is_answered(socket->info, asked)) return false;
+  // As in `of`. A FIN can come too soon after a prompt to count as an answer.
+  if (socket->state == State::kCloseWait && socket->unacknowledged == 0) return false;
   send();
   return true;
 }
