@@ -167,7 +167,12 @@ def test_the_program_its_children_and_its_threads_never_meet_a_home(lab, server)
     for view, expected in views.items():
         await_home(server)
         assert ask(server, f"{view}()") == expected
-    wait_until(lambda: agent_status(lab)["home_cores"] == sorted(await_home(server)), "status to agree")
+
+    def homes():
+        """The client is on the same host, and has a home apart from the server's if their turns are slow."""
+        return sorted(await_home(server) | await_home(server.client))
+
+    wait_until(lambda: agent_status(lab)["home_cores"] == homes(), "status to agree")
 
 
 @pytest.mark.parametrize("who", ["operator", "program"])
