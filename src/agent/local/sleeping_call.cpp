@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <termios.h>
 
 #include <array>
 #include <sstream>
@@ -9,9 +10,17 @@
 namespace nearwire::agent {
 namespace {
 
+// VTIME would start afresh, and a read that waits for VMIN bytes would return those that it has.
+bool has_timer_or_minimum(const base::Descriptor& terminal) {
+  termios settings{};
+  return tcgetattr(terminal.get(), &settings) == 0 && (settings.c_lflag & ICANON) == 0 &&
+         (settings.c_cc[VMIN] > 1 || (settings.c_cc[VMIN] == 0 && settings.c_cc[VTIME] != 0));
+}
+
 bool waits_only_for_first_byte(const Process& process, uint64_t argument, uint64_t flags) {
   const int descriptor = static_cast<int>(argument);
   if ((flags & MSG_WAITALL) != 0) return false;
+  if (process.has_terminal_at(descriptor)) return !has_timer_or_minimum(process.borrow(descriptor));
   if (!process.socket_at(descriptor)) return true;
   const base::Descriptor socket = process.borrow(descriptor);
   timeval timeout{};

@@ -112,6 +112,14 @@ std::optional<Process::Socket> Process::socket_at(int descriptor) const {
   return Socket{file.stx_ino, file.stx_uid};
 }
 
+bool Process::has_terminal_at(int descriptor) const {
+  std::array<char, 16> link{};
+  if (readlinkat(folder_.get(), fmt::format("fd/{}", descriptor).c_str(), link.data(), link.size()) < 0)
+    return false;
+  const std::string_view path(link.data(), link.size());
+  return path.starts_with("/dev/tty") || path.starts_with("/dev/pts/") || path.starts_with("/dev/console");
+}
+
 void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit, size_t most) const {
   const base::Descriptor table = open_at(folder_.get(), "fd");
   std::array<char, 64> link;

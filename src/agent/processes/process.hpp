@@ -55,6 +55,8 @@ class Process {
   // A file under /proc/PID.
   [[nodiscard]] std::string read(const std::string& file) const;
   [[nodiscard]] std::optional<Socket> socket_at(int descriptor) const;
+  // By its path alone, which asks nothing of a driver or a file system.
+  [[nodiscard]] bool has_terminal_at(int descriptor) const;
   // `visit` gets each descriptor and its link's text, such as "socket:[17]". It stops soon after `most`.
   void each_descriptor(const std::function<void(int, std::string_view)>& visit, size_t most = SIZE_MAX) const;
   // These are 0 if it has ended.
