@@ -29,3 +29,14 @@ A failed test now prints its processes' stacks, their namespaces' sockets and th
 A shell script has taken its lab down by then, so it prints them only if it runs out of time.
 
 `restarts_and_a_move_add_up` used to start again if it had failed and its arrival had been late. It now judges the arrival before it knows the outcome.
+
+## Failures in our own whole runs
+
+Two runs were made while other work kept the machine at a load of 60 to 90.
+
+| Test | Cause | Change |
+|---|---|---|
+| `leave_on_a_full_host_deafens_agent` | [The supervisor killed a worker that waited for the lock on links](bugs/held_lock_on_links_kills_worker.md) | Fixed in the product |
+| `many_hand_backs_reset_connections` | Each of its 2,000 hand-backs waits for the kernel to close a netlink socket, and together they overran the test's 60 s | [Queued hand-backs share those sockets](bugs/slow_guards_reset_queued_hand_backs.md) |
+| `placement.homes` | [The test forgot the client's home](status-and-two-homes.md) | It demands both homes. A second model read that change, and found it as strict |
+| `chaos` under ThreadSanitizer | Errors came after 2.004 s. A VM died in a migration, which takes 1.5 s to judge. Its partner's own migration began after 1.49 s, and the lab took 0.48 s over it, of which the agents had 23 ms. The errors came 35 ms after its end. This is read from the timeline, and is [the earlier near miss](chance-in-the-short-chaos-run.md) | None. No agent can reset a VM that is between two hosts. The test will fail again if the lab is that slow |
