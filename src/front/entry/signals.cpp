@@ -51,6 +51,7 @@ void leave_stub(greg_t* registers) {
   if (address == nearwire_unseen_call) registers[REG_RIP] = word(nearwire_unseen_enter);
   const Stub* stub = Stub::for_address(address);
   if (stub == nullptr) return;
+  stub->keep_for_handler();
   const Stub::View view = stub->view_from(address, guest::pointer<const uint8_t>(registers[REG_RCX]));
   registers[REG_RIP] = word(view.shown);
   if (view.resume == nullptr) return;

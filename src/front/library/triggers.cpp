@@ -186,6 +186,7 @@ NEARWIRE_TRIGGER(posix_spawn, spawns_with_library, watch_spawn<hidden_posix_spaw
 NEARWIRE_TRIGGER(posix_spawnp, spawns_with_library, watch_spawn<hidden_posix_spawnp, true>);
 NEARWIRE_TRIGGER(system, always);
 NEARWIRE_TRIGGER(popen, always);
+NEARWIRE_TRIGGER(wordexp, always);
 NEARWIRE_TRIGGER(execveat, always);
 
 // Sockets, and the sets that may come to watch them.

@@ -37,6 +37,7 @@ struct alignas(64) Arena {
 };
 
 guest::Atomic<const Arena*> newest_arena;
+guest::Atomic<bool> handler_needs_jumps;  // see Stub::keep_for_handler
 
 size_t size_of_arena(size_t stubs) {
   return page_up(sizeof(Arena) + stubs * sizeof(Stub));
@@ -358,6 +359,12 @@ const Stub* Stub::for_address(const uint8_t* address) {
   return nullptr;
 }
 
+void Stub::keep_for_handler() const {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    if (!arena->is_runtime && overlap(arena->pages, {site, 1})) handler_needs_jumps.store(true);
+  }
+}
+
 // A call that has yet to be made goes through the guest again, since the handler may change what it names.
 Stub::View Stub::view_from(const uint8_t* address, const uint8_t* rcx) const {
   const uint8_t* enter = code + kEnter;
@@ -443,6 +450,7 @@ const uint8_t* restore_copy_that_led_to(const uint8_t* address) {
 }
 
 bool can_restore_code_around(Code pages) {
+  if (handler_needs_jumps.load()) return false;
   const Arena* arena = newest_arena.load();
   while (arena != nullptr && !can_restore_around(*arena, pages)) arena = arena->older;
   return arena != nullptr;

@@ -80,6 +80,9 @@ struct Stub {
   static const Stub* for_address(const uint8_t* address);
 
   [[nodiscard]] View view_from(const uint8_t* address, const uint8_t* rcx) const;
+  // A handler that has been shown a view goes on through the jump, at any later time. So no code is restored
+  // after this, unless the stub is of a kind that never would be.
+  void keep_for_handler() const;
 };
 
 // Redirects these sites of `code`, which is privately mapped with `protection`. No other thread may be
