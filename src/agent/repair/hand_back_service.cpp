@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <thread>
 
 #include "agent/repair/exclusive.hpp"
 #include "agent/repair/hand_back.hpp"
@@ -94,6 +95,15 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
   }
 }
 
+// A program that hands back socket after socket would otherwise wait for a closing each time. The time is
+// short, since the spares keep their namespace alive.
+void keep_for_next(const base::JobQueue& closings, std::shared_ptr<Guard::Spares> spares) {
+  constexpr std::chrono::milliseconds kKept{20};
+  closings.add([spares = std::move(spares), end = std::chrono::steady_clock::now() + kKept] {
+    std::this_thread::sleep_until(end);
+  });
+}
+
 // With no namespace, the file is no note or its VM has gone, and it is only removed.
 void finish(const std::filesystem::path& path, const base::Descriptor* netns,
             const HandBackService::SocketFinder& find_socket, const Prober& unanswered) try {
@@ -126,7 +136,8 @@ HandBackService::HandBackService(const std::filesystem::path& store)
 
 HandBackService::Queues& HandBackService::queues_of(uint64_t vm) {
   std::erase_if(queues_, [](const auto& entry) {
-    return entry.second.requests.await_idle({}) && entry.second.probes.await_idle({});
+    const Queues& queues = entry.second;
+    return queues.requests.await_idle({}) && queues.probes.await_idle({}) && queues.closings.await_idle({});
   });
   return queues_[vm];
 }
@@ -138,10 +149,11 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
     const Prober prober{queues.probes, probes_, request.netns};
     auto spares = queues.spares.lock();
     if (!spares) queues.spares = spares = std::make_shared<Guard::Spares>();
-    queues.requests.add(
-        [vm, request = std::move(request), notes = notes_, prober, spares = std::move(spares)]() mutable {
-          serve(vm, request, notes, prober, *spares);
-        });
+    queues.requests.add([vm, request = std::move(request), notes = notes_, prober, spares = std::move(spares),
+                         closings = queues.closings]() mutable {
+      serve(vm, request, notes, prober, *spares);
+      keep_for_next(closings, std::move(spares));
+    });
     return refused;
   }
   answer(request.connection, EAGAIN);

@@ -56,7 +56,8 @@ class HandBackService {
   struct Queues {
     base::JobQueue requests{kThreadsPerVm, base::JobQueue::Growth::kAtOnce};
     base::JobQueue probes{1};
-    std::weak_ptr<Guard::Spares> spares;  // the requests own them
+    base::JobQueue closings{1};
+    std::weak_ptr<Guard::Spares> spares;  // the requests and the closings own them
   };
 
   Queues& queues_of(uint64_t vm);
