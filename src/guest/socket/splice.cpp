@@ -158,6 +158,8 @@ class Pipe final : public Transfer {
       if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
       for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
     }
+    // A pipe with no reader must not kill this holder before the splice is called off.
+    const BlockingSignals blocking(signal_bit(SIGPIPE));
     SavedBytes& saved = *socket_.saved.load();
     saved.begin_splice(socket_.descriptor);
     size_t moved = 0;
