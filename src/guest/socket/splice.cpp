@@ -47,22 +47,27 @@ class FileSource final : public Transfer {
     size = std::min<size_t>(call.arg[3], kMostBytes);
     goes_in_pieces = true;
     records_at_once = kMostRecords;
-    lets_others_in = true;
   }
 
   long move(unsigned char* ring_bytes, size_t count) override { return read_file(ring_bytes, count); }
 
+  // The kernel lets no other thread's bytes into a call of one piece, though a ring may take that in parts.
   long fill(TurnLock& /*turn*/, std::span<const iovec> records) override {
     const iovec& first = records[0];
     const size_t count =
         in_fast_phase(static_cast<unsigned char*>(first.iov_base), start() + done, first.iov_len);
-    if (records.size() == 1 || count < first.iov_len || start() < 0) return read_file(first.iov_base, count);
-    return sys(SYS_preadv2, file_.descriptor(), records.data(), records.size(), start() + done, 0, 0);
+    const long filled =
+        records.size() == 1 || count < first.iov_len || start() < 0
+            ? read_file(first.iov_base, count)
+            : sys(SYS_preadv2, file_.descriptor(), records.data(), records.size(), start() + done, 0, 0);
+    lets_others_in = filled > 0 && (done + filled > kStagingBytes || has_second_piece());
+    return filled;
   }
 
   // sendfile cannot be told not to sleep, so a blocking socket then gets a copy. If the file fails, sendfile
   // gives the error.
   KernelStep kernel_step(int through, size_t /*limit*/, int more_flags) override {
+    lets_others_in = true;
     const bool needs_copy = (more_flags & MSG_DONTWAIT) != 0 && !socket_.in.nonblocking;
     const long staged = needs_copy ? stage() : -1;
     if (staged > 0)
@@ -82,6 +87,12 @@ class FileSource final : public Transfer {
 
  private:
   static constexpr size_t kStagingBytes = 64 << 10;
+
+  bool has_second_piece() {
+    struct stat file {};
+    return size > kStagingBytes && sys(SYS_fstat, file_.descriptor(), &file) == 0 &&
+           file.st_size - start() > static_cast<off_t>(kStagingBytes);
+  }
 
   // Brings the program's offset up to date. The kernel's own calls then keep it so.
   bool advance() {
