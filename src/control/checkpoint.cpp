@@ -1,8 +1,8 @@
 #include "control/checkpoint.hpp"
 
-#include <fcntl.h>
-
-#include <array>
+#include <cstring>
+#include <map>
+#include <random>
 #include <set>
 
 #include "base/error.hpp"
@@ -16,29 +16,74 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr char kFileName[] = "nearwire.json";
+constexpr char kStreamPrefix[] = "tcp-stream-";
 constexpr char kRestoredFolder[] = "/run/nearwire/restored";
 
-// Where CRIU starts the socket's two queues. Nothing if it has not dumped that very socket. Its image has two
-// magic words and a length, and then a tcp_stream_entry, which begins with four numbers.
-std::optional<Starts> queues_in_image(const fs::path& images, uint32_t inode) {
-  constexpr size_t kHeaderBytes = 12;
-  const fs::path file = images / fmt::format("tcp-stream-{:x}.img", inode);
-  if (!fs::exists(file)) return std::nullopt;
-  std::array<uint8_t, 64> bytes{};
-  base::check(::read(base::open_file(file, O_RDONLY).get(), bytes.data(), bytes.size()), "cannot read {}",
-              file.native());
-  std::array<uint32_t, 4> fields{};
-  size_t at = kHeaderBytes;
-  for (size_t number = 1; number <= fields.size(); ++number) {
-    if (bytes.at(at++) != number << 3) base::fail("{} is not CRIU's image of a connection", file.native());
-    for (int shift = 0; shift < 32; shift += 7) {
-      fields.at(number - 1) |= (bytes.at(at) & 0x7fU) << shift;
-      if (bytes.at(at++) < 0x80) break;
+// CRIU's image of a connection has two magic words, a length, a tcp_stream_entry of that length, and then the
+// queues' bytes. All fields of the entry are varints (CRIU's images/tcp-stream.proto).
+class StreamImage {
+ public:
+  explicit StreamImage(fs::path file) : file_(std::move(file)), bytes_(base::read_file(file_)) {
+    expect(bytes_.size() >= kEntryAt);
+    std::memcpy(&length_, &bytes_[kLengthAt], sizeof length_);
+    expect(length_ <= bytes_.size() - kEntryAt);
+    for (auto rest = std::string_view(bytes_).substr(kEntryAt, length_); !rest.empty();) {
+      const uint64_t key = take_varint(rest);
+      expect(key % 8 == 0);
+      fields_[key / 8] = take_varint(rest);
+    }
+    for (const uint64_t field : {kUnread, kReceived, kUnacknowledged, kSent}) expect(fields_.contains(field));
+  }
+
+  // Where CRIU starts the socket's two queues.
+  [[nodiscard]] Starts queues() const {
+    return {static_cast<uint32_t>(fields_.at(kSent) - fields_.at(kUnacknowledged)),
+            static_cast<uint32_t>(fields_.at(kReceived) - fields_.at(kUnread))};
+  }
+
+  void save_moved_by(uint32_t distance) const {
+    std::string entry;
+    for (const auto& [field, value] : fields_) {
+      const bool is_sequence = field == kReceived || field == kSent || field == kSndWl1 || field == kRcvWup;
+      append_varint(entry, field * 8);
+      append_varint(entry, is_sequence ? static_cast<uint32_t>(value + distance) : value);
+    }
+    std::string moved = bytes_;
+    const auto length = static_cast<uint32_t>(entry.size());
+    std::memcpy(&moved[kLengthAt], &length, sizeof length);
+    base::replace_file(file_, {moved.replace(kEntryAt, length_, entry)}, 0600);
+  }
+
+ private:
+  enum : uint8_t { kUnread = 1, kReceived = 2, kUnacknowledged = 3, kSent = 4, kSndWl1 = 13, kRcvWup = 17 };
+  static constexpr size_t kLengthAt = 8;
+  static constexpr size_t kEntryAt = 12;
+
+  void expect(bool holds) const {
+    if (!holds) base::fail("{} is not CRIU's image of a connection", file_.native());
+  }
+
+  uint64_t take_varint(std::string_view& rest) const {
+    uint64_t value = 0;
+    for (int shift = 0;; shift += 7) {
+      expect(!rest.empty() && shift < 64);
+      const uint64_t byte = static_cast<uint8_t>(rest.front());
+      rest.remove_prefix(1);
+      value |= (byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
     }
   }
-  const auto [unread, received, unacknowledged, sent] = fields;
-  return Starts{sent - unacknowledged, received - unread};
-}
+
+  static void append_varint(std::string& text, uint64_t value) {
+    for (; value >= 0x80; value >>= 7) text += static_cast<char>(value | 0x80);
+    text += static_cast<char>(value);
+  }
+
+  fs::path file_;
+  std::string bytes_;
+  uint32_t length_ = 0;
+  std::map<uint64_t, uint64_t> fields_;
+};
 
 fs::path file_for_path(const fs::path& netns) {
   return restored_file(sockets::cookie_of_netns(sockets::open_netns(netns).get()));
@@ -89,6 +134,23 @@ Checkpoint prepare_checkpoint(const Client& agent, const json& vm, const fs::pat
   return answer;
 }
 
+void outdate_connections(const fs::path& images) {
+  // Further than any window reaches. It is random, so that two partners' backups do not fit each other.
+  std::random_device source;
+  const uint32_t distance = std::uniform_int_distribution<uint32_t>(1U << 30, 3U << 30)(source);
+  for (const auto& entry : fs::directory_iterator(images)) {
+    if (entry.path().filename().native().starts_with(kStreamPrefix))
+      StreamImage(entry.path()).save_moved_by(distance);
+  }
+  std::optional<Checkpoint> saved = Checkpoint::read(images);
+  if (!saved) return;
+  for (SavedConnection& each : saved->connections) {
+    each.first_bytes.sent += distance;
+    each.first_bytes.received += distance;
+  }
+  base::replace_file(images / kFileName, {json(*saved).dump()}, 0600);
+}
+
 fs::path restored_file(uint64_t netns_cookie) {
   return fmt::format("{}/{}.json", kRestoredFolder, netns_cookie);
 }
@@ -97,9 +159,9 @@ void note_restore(const Checkpoint& checkpoint, const fs::path& images, const fs
   std::vector<SavedConnection> restored;
   std::set<std::pair<std::string, std::string>> flows;
   for (const SavedConnection& each : checkpoint.connections) {
-    const std::optional<Starts> queues = queues_in_image(images, each.inode);
-    if (!queues) continue;
-    restored.emplace_back(each).counters = *queues;
+    const fs::path stream = images / fmt::format("{}{:x}.img", kStreamPrefix, each.inode);
+    if (!fs::exists(stream)) continue;  // CRIU has not dumped that very socket
+    restored.emplace_back(each).counters = StreamImage(stream).queues();
     flows.emplace(each.local, each.remote);
   }
   if (restored.empty()) return;

@@ -57,6 +57,11 @@ void expect_detached(const std::vector<int>& still_tied);
 Checkpoint prepare_checkpoint(const Client& agent, const nlohmann::json& vm,
                               const std::filesystem::path& images, std::chrono::seconds limit);
 
+// For a VM that runs on after its dump, before it returns to rings. Their bytes move no sequence number, so
+// the dumped sockets would go on fitting their peers, however much they had missed. This moves all numbers in
+// the images alike, so that only the connections with both ends in them still fit.
+void outdate_connections(const std::filesystem::path& images);
+
 // After CRIU has restored the images in `netns`. It needs no running agent.
 void note_restore(const Checkpoint& checkpoint, const std::filesystem::path& images,
                   const std::filesystem::path& netns);

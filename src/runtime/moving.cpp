@@ -132,8 +132,15 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
     allow_nearwires_locks(call, made);
     control::expect_detached(made.still_tied);
   });
-  const int status = runtime.run(call.words);
+  int status = runtime.run(call.words);
   if (vm.is_null()) return status;
+  if (status == 0 && call.has_flag("--leave-running")) {
+    status = EXIT_FAILURE;  // unless the images are safe to restore
+    attempt(call, [&] {
+      control::outdate_connections(images_of(call));
+      status = 0;
+    });
+  }
   attempt(call, [&] {
     const bool has_ended = status == 0 && !call.has_flag("--leave-running");
     if (!has_ended || !control::Enrolments(state_folder()).suspend(holder_of(call)))

@@ -1,0 +1,114 @@
+"""Two containers under podman, for checkpoints. The sender writes numbered lines, and the reader checks them.
+
+It needs Debian's kernel, or else a later CRIU whose path is in $BOX_CRIU.
+"""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from rig import box
+from rig.box import run, until
+from rig.verdict import PLAIN
+
+PYTHON = ["/usr/bin/python3", "-S", "-c"]
+NOTE = """
+import os, select, socket, time
+ANSWERS = False
+def note(name, text):
+    os.symlink(str(text), f"/shared/{name}.new"); os.replace(f"/shared/{name}.new", f"/shared/{name}")
+"""
+READER = """
+listener = socket.create_server(("", 7000)); note("listening", 1)
+expected = 0
+def lines(peer, rest=b""):
+    events = select.epoll(); events.register(peer, select.EPOLLIN); peer.setblocking(False)
+    while events.poll() and (more := peer.recv(65536)):
+        *whole, rest = (rest + more).split(b"\\n"); yield from whole
+try:
+    for line in lines(peer := listener.accept()[0]):
+        if ANSWERS: peer.send(b".")
+        if int(line) != expected: note("gap", f"line {int(line)} came after line {expected - 1}")
+        expected = int(line) + 1; note("read", expected)
+    note("reader", "end of file")
+except OSError as error: note("reader", type(error).__name__)
+time.sleep(9999)
+"""
+SENDER = """
+peer = socket.create_connection(("10.88.0.10", 7000)); count = 0
+try:
+    while not os.path.exists("/shared/enough"):
+        while os.path.exists("/shared/hush"): note("hushed", count); time.sleep(0.05)
+        peer.sendall(b"%d\\n" % count); count += 1; note("sent", count); time.sleep(0.02)
+        if ANSWERS: peer.recv(1)
+    peer.close(); note("sender", "closed")
+except OSError as error: note("sender", type(error).__name__)
+time.sleep(9999)
+"""
+
+
+class Pair:
+    def __init__(self, host):
+        self.host = host
+        if "BOX_CRIU" in os.environ:
+            run("install", "-D", os.environ["BOX_CRIU"], "/opt/bin/criu")
+            os.environ["PATH"] = "/opt/bin:" + os.environ["PATH"]
+            box.PODMAN_SETTINGS += f'conmon_env_vars = ["PATH={os.environ["PATH"]}"]\n'
+        Path("/etc/criu").mkdir(exist_ok=True)
+        Path("/etc/criu/runc.conf").write_text("log-file /run/criu.log\n")
+        host.start_agent()
+        host.use_podman()
+
+    def start(self, readers_place="--ip=10.88.0.10", senders_place="--ip=10.88.0.11"):
+        for name, place, program in ("reader", readers_place, READER), ("sender", senders_place, SENDER):
+            words = ["-d", "--log-driver=k8s-file", "--name", name, place]
+            self.host.podman_run(*words, command=[*PYTHON, NOTE + program], plain=PLAIN, timeout=200)
+            until(lambda: self.noted("listening"), "the reader", 100)
+        until(lambda: self.noted("read") if PLAIN else self.is_on_rings(20), "the stream", 100)
+        return self
+
+    def hush(self, on):
+        """The sender writes nothing meanwhile."""
+        file = self.host.shared / "hush"
+        file.touch() if on else file.unlink()
+        if on:
+            until(lambda: self.noted("hushed") == self.noted("read"), "the sender's pause", 100)
+
+    def finish(self, seconds=60):
+        """Has the sender close, and returns the notes."""
+        (self.host.shared / "enough").touch()
+        until(lambda: self.noted("reader") and self.noted("sender"), "the end", seconds, fatal=False)
+        return self.notes()
+
+    def noted(self, name):
+        path = self.host.shared / name
+        return os.readlink(path) if path.is_symlink() else None
+
+    def notes(self):
+        return {name: self.noted(name) for name in ("sent", "read", "gap", "sender", "reader")}
+
+    def is_on_rings(self, least_bytes=0):
+        return any(row["path"] == "shm" and row["shm_sent"] >= least_bytes for row in self.host.ask("ss"))
+
+    def container(self, verb, *words, check=True):
+        podman = ["podman", "--runtime", shutil.which("runc") if PLAIN else box.WRAPPER]
+        done = run(*podman, "container", verb, "--tcp-established", *words, check=False, timeout=300)
+        print(f"{verb} gave {done.returncode}: {done.stderr.strip()[:200]}")
+        if done.returncode:
+            print(run("grep", "-B2", "Error", "/run/criu.log", check=False).stdout)
+            if check:
+                raise box.NotSetUp(verb)
+        return done.returncode == 0
+
+
+def main(case):
+    if "BOX_FOLDER" in os.environ or "BOX_CRIU" in os.environ:
+        return box.main(case, 560)
+    # A host's folder cannot lie on an overlay, which the emulated machine's root is.
+    tempfile.tempdir = tempfile.mkdtemp()
+    run("mount", "-t", "tmpfs", "box", tempfile.tempdir)
+    try:
+        box.main(case, 560)
+    finally:
+        run("umount", "--lazy", tempfile.tempdir)
