@@ -113,7 +113,7 @@ base::Descriptor catch_signals() {
 class Supervisor {
  public:
   explicit Supervisor(const Invocation& invocation)
-      : briefing_{invocation, load_settings(invocation), {}, 0},
+      : briefing_{invocation, load_settings(invocation), {}, 0, true},
         lock_(lock_folder(invocation.state_folder)),
         signals_(catch_signals()) {
     log::start(briefing_.settings.name, briefing_.settings.log_level);

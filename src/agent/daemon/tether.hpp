@@ -22,8 +22,10 @@ struct Briefing {
   Settings settings;
   std::string records;  // the last that a worker sent: see Succession and Store
   uint64_t restarts = 0;
+  bool passes_sigint = false;  // the supervisor of release 0.4.0 turns it into SIGTERM
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts,
+                                                passes_sigint)
 
 // A memfd with that content, which may be too long for a message.
 base::Descriptor file_of(const std::string& text);

@@ -52,7 +52,8 @@ void make_room_for_descriptors() {
 class Worker {
  public:
   Worker(const Briefing& briefing, Succession succession, int totals_file, base::Descriptor control_socket)
-      : invocation_(briefing.invocation),
+      : sigterm_is_restart_(briefing.passes_sigint),
+        invocation_(briefing.invocation),
         succession_(std::move(succession)),
         metrics_(serve_metrics(succession_.configuration().metrics_address)),
         host_(loop_, briefing, succession_.configuration(), totals_file,
@@ -105,7 +106,8 @@ class Worker {
       if (is_ending_) return;
       await_signal();
       if (number == SIGHUP) return reload(nullptr);
-      number == SIGTERM ? end_for_restart() : end(false, false);
+      if (number == SIGTERM && sigterm_is_restart_) return end_for_restart();
+      end(false, false);
     });
   }
 
@@ -220,6 +222,7 @@ class Worker {
   Clock::time_point next_sign_of_life_;
   bool is_ending_ = false;
   bool has_successor_ = false;
+  bool sigterm_is_restart_;
   Invocation invocation_;
   Succession succession_;
   std::unique_ptr<Server> metrics_;  // before the host, which must not act on settings that then fail
