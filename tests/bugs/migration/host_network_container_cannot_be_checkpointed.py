@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Status: open
+# Needs: debian-kernel
+# Fault: A container that uses the host's network cannot be checkpointed once the host is registered.
+# Harm: operations
+# Rank: 33
+"""Such a container has no enrolment, so nearwire-runc neither departs it nor says why, and CRIU refuses its
+descriptors. docs/migration.md: "A container needs no command of Nearwire's".
+
+`control` gives the containers networks of their own. `plain` uses runc.
+"""
+
+from rig.box import CONTROL, NEARWIRE, run
+from scenarios.numbered_pair import Pair, main
+
+
+def case(host):
+    pair = Pair(host)
+    if not CONTROL:
+        run("sh", "-ec", "ip link add uplink up type veth; ip address add 10.88.0.10/24 dev uplink")
+        run(NEARWIRE, "vm", "add", "host", "--netns", "/proc/1/ns/net")
+    pair.start(*[] if CONTROL else ["--network=host"] * 2)
+    return pair.container("checkpoint", "reader", check=False)
+
+
+main(case)

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: `fleet retire` resets the connections to a VM that was checkpointed on that host and is not yet restored, long before its time is up.
+# Harm: reset
+# Rank: 45
+"""A host is emptied by checkpoints, switched off and retired. docs/fleet.md says that a dumped VM's connections are
+"kept for 15 minutes or the time that it was given, even if its host goes away".
+
+The end of the VM's process and link stands for the dump. `control` switches the host off and does not retire it.
+"""
+
+import time
+
+from rig.hosts import CONTROL, Host, Vm, need, now, run, told
+
+
+def case():
+    one, two = Host(1), Host(2)
+    db, client = Vm("db", one, "192.0.2.10").add(), Vm("client", two, "192.0.2.11").add()
+    db("serve()")
+    need(client("dial('c', '192.0.2.10', 5)") == "ok", "an answer")
+    client("block('c')")
+    one.nw("vm depart db --images /run/images")
+    db.crash()
+    time.sleep(1)
+    one.stop()
+    one.crash()
+    time.sleep(3)
+    need(not client("outcome('c', 0)"), "the connection to outlast the host")
+    began = now()
+    if not CONTROL:
+        print(two.nw("fleet retire 192.0.2.1", check=False))
+    end = client("outcome('c', 6)")
+    print(f"expected: the connection is kept for 15 minutes\ncame:     {told(end, began)}")
+    return not end
+
+
+run(case)
