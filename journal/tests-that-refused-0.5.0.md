@@ -21,7 +21,7 @@ CI refused this release four times, each time for one or two of about 900 tests.
 ## The suite
 
 Sixteen emulators ran in the phase where all tests share the cores, and builds ran beside the tests that need quiet. Four downloads were made by whichever test came first.
-Now builds and downloads have a phase before any test, and each emulator has cores of its own. The shared phase starts half as many tests at once.
+Now builds and downloads have a phase before any test, and each emulator has cores of its own. The shared phase starts two thirds as many tests at once. Half was tried first, and by the recorded times takes three minutes more.
 Pinning each of its tests was weighed and not built, since many need more cores for a moment than they use on average.
 The tests of the package still fetch its dependencies themselves, and many tests compile a small program.
 
@@ -37,6 +37,6 @@ Two runs were made while other work kept the machine at a load of 60 to 90.
 | Test | Cause | Change |
 |---|---|---|
 | `leave_on_a_full_host_deafens_agent` | [The supervisor killed a worker that waited for the lock on links](bugs/held_lock_on_links_kills_worker.md) | Fixed in the product |
-| `many_hand_backs_reset_connections` | Each of its 2,000 hand-backs waits for the kernel to close a netlink socket, and together they overran the test's 60 s | [Queued hand-backs share those sockets](bugs/slow_guards_reset_queued_hand_backs.md) |
+| `many_hand_backs_reset_connections` | Each of its 2,000 hand-backs waits for the kernel to close a netlink socket, and together they overran the test's 60 s | [Queued hand-backs share those sockets](bugs/slow_guards_reset_queued_hand_backs.md), and keep them for 20 ms. It then took 16 s or less in five runs, but overran once beside an agent without that change |
 | `placement.homes` | [The test forgot the client's home](status-and-two-homes.md) | It demands both homes. A second model read that change, and found it as strict |
 | `chaos` under ThreadSanitizer | Errors came after 2.004 s. A VM died in a migration, which takes 1.5 s to judge. Its partner's own migration began after 1.49 s, and the lab took 0.48 s over it, of which the agents had 23 ms. The errors came 35 ms after its end. This is read from the timeline, and is [the earlier near miss](chance-in-the-short-chaos-run.md) | None. No agent can reset a VM that is between two hosts. The test will fail again if the lab is that slow |

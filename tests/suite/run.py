@@ -60,7 +60,7 @@ def run_phase(build, selection, title, cores_for_each):
     give_ctest_the_order(build, tests)
     report = build / "Testing" / f"{title.replace(' ', '-')}.xml"
     report.unlink(missing_ok=True)
-    places, began = max(len(os.sched_getaffinity(0)) // cores_for_each, 1), time.monotonic()
+    places, began = round(len(os.sched_getaffinity(0)) / cores_for_each), time.monotonic()
     options = [f"-j{places}", "--output-on-failure", "--no-label-summary", "--output-junit", report]
     options += ["--test-output-truncation", "head", "--test-output-size-failed", "4000000"]
     command = ["unshare", "--mount", "sh", "-c", IN_MEMORY, "-", "ctest", *selection, *options]
@@ -123,7 +123,7 @@ def main():
     # Each has a title, a label, and the cores that it sets aside for each that a test claims.
     phases = [("all cores", "^lint$", 1), ("fixtures", "^fixtures$", 1), ("own cores", "^own_cores$", 1)]
     results, is_content = [], True
-    for title, label, cores_for_each in [*phases, ("shared cores", None, 2)]:
+    for title, label, cores_for_each in [*phases, ("shared cores", None, 1.5)]:
         labels = ["-L", label] if label else []
         others = [] if label else [each[1] for each in phases]
         selection = ["-R", arguments.only, *labels, "-LE", "|".join([*left_out, *others, "^$"])]
