@@ -314,7 +314,7 @@ taken = ctypes.CDLL(None, use_errno=True).syscall(438, os.pidfd_open(int(sys.arg
 print(os.read(taken, 2).decode() if taken >= 0 else os.strerror(ctypes.get_errno()))
 """
 AWAIT_TAKER = """
-print("descriptor", connection.fileno(), flush=True)
+print(f"descriptor {connection.fileno()}", flush=True)
 input()
 print(connection.recv(9).decode())
 """
