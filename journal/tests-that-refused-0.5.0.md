@@ -40,4 +40,4 @@ Two runs were made while other work kept the machine at a load of 60 to 90.
 | `many_hand_backs_reset_connections` | Each of its 2,000 hand-backs waits for the kernel to close a netlink socket, and together they overran the test's 60 s | [Queued hand-backs share those sockets](bugs/slow_guards_reset_queued_hand_backs.md), and keep them for 20 ms. It then took 16 s or less in five runs, but overran once beside an agent without that change |
 | `placement.homes` | [The test forgot the client's home](status-and-two-homes.md) | It demands both homes. A second model read that change, and found it as strict |
 | `chaos` under ThreadSanitizer | Errors came after 2.004 s. A VM died in a migration, which takes 1.5 s to judge. Its partner's own migration began after 1.49 s, and the lab took 0.48 s over it, of which the agents had 23 ms. The errors came 35 ms after its end. This is read from the timeline, and is [the earlier near miss](chance-in-the-short-chaos-run.md) | None. No agent can reset a VM that is between two hosts. The test will fail again if the lab is that slow |
-| `sockets.changing_hands`, in a run by itself | It read a line that was only half printed, where `PYTHONUNBUFFERED` is set | It reads whole lines. A second model read that change, and found it as strict |
+| `sockets.changing_hands`, in a run by itself | It read a line that was only half printed, where `PYTHONUNBUFFERED` is set | The number is printed in the same write as its label. A second model read that change, and found it as strict |
