@@ -134,8 +134,11 @@ bool hear_kernel() {
     for (const epoll_event& event : std::span(heard, count)) {
       auto& news = *static_cast<KernelNews*>(event.data.ptr);
       channel::Ring* ring = news.incoming_.load();
-      // Bytes that a writer has announced have their own wake-up.
-      if (event.events == EPOLLIN && ring != nullptr && !is_running(*ring)) continue;
+      // Bytes that a writer has announced have their own wake-up. A holder that seals the ring may have no
+      // bell to ring, as a child that was idle has none.
+      if (event.events == EPOLLIN && ring != nullptr && !is_running(*ring) &&
+          !channel::Tail{ring->tail.load()}.sealed())
+        continue;
       has_heard = true;
       news.set();
       if (ring != nullptr) wake_all_on(*ring);

@@ -151,7 +151,8 @@ void leave_parents_slot(Socket& socket, HandBackPatience& patience) {
   while (fate() == Fate::kUnknown && patience.nap_briefly()) {
   }
   if (fate() == Fate::kUnknown) resend_for_parent(socket);
-  if (fate() != Fate::kSafe) {
+  const Fate last = fate();
+  if (last == Fate::kUnknown || (last == Fate::kLost && !report_parents_loss(socket))) {
     begin_doubt(socket);
     open_proof_pipe(socket);
   }

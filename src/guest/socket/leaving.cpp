@@ -159,6 +159,8 @@ void drain(Socket& socket) {
   const TurnsIfFree turns(socket);
   if (!turns) return;
   if (fate == Fate::kLost) {
+    std::optional<KeptIntact> intact;
+    if (may_be_rebuilt(socket)) intact.emplace(socket.descriptor);
     is_nonsense ? reset_connection(socket, socket.descriptor) : report_loss(socket, socket.descriptor);
     socket.note(Fact::kSentAreSettled);
   }
@@ -424,6 +426,7 @@ void forget_connection(Socket& socket) {
         release_options(socket);
       }
       leave_slot(socket);
+      socket.kernel_news.leave_ear(socket.descriptor);
       post_news(socket, SocketNews::kLeftSlot);
     }
     discard_saved(socket);
@@ -465,6 +468,8 @@ void close_socket(Socket& socket) {
   if (has_unread_in_ring(socket) || is_last_witness_of_sent(socket))
     set_lasting_mark(socket.descriptor, wire::kDiscardMark);
   if (socket.slot.load() != nullptr) leave_slot(socket);
+  // Only the file's last close would do this, and CRIU refuses a registration whose descriptor has gone.
+  if (socket.holders.may_be_shared()) socket.kernel_news.leave_ear(socket.descriptor);
   drop_saved(socket);
   forget_doubt(socket);
   judge_offer(socket);

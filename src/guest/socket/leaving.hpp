@@ -39,11 +39,16 @@ void release_options_if_read(Socket& socket);
 // The program's own values of the held options, while the socket has a slot.
 HeldOptions programs_options(const Socket& socket);
 
-// Whether another holder could have the kernel's socket rebuilt, to hand unread bytes back. A process that
-// has taken the socket has had its ring frozen.
-inline bool may_be_rebuilt(const Socket& socket) {
+// Whether any holder has saved unread bytes. One that has taken the socket, or was idle, has frozen its ring.
+inline bool has_any_holder_saved(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   return socket.saved.load() != nullptr || (slot != nullptr && channel::is_frozen(socket.incoming(*slot)));
+}
+
+// Whether another holder could have the kernel's socket rebuilt, to hand unread bytes back. An idle child may
+// save them at any moment, and has done so before its spell ends.
+inline bool may_be_rebuilt(const Socket& socket) {
+  return (socket.holders.spells_token != 0 && socket.slot.load() != nullptr) || has_any_holder_saved(socket);
 }
 
 // Makes a call that does not sleep on the kernel's socket, through the gate (rebuilding.hpp) if need be. With

@@ -347,12 +347,27 @@ void report_loss(Socket& socket, int descriptor) {
   }
   socket.barrier = wire::Reason::kClosing;
   const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
+  if (has_error && was_ever_rebuilt(descriptor)) return;  // a child that was idle has handed it back
   if (has_error ? !fin_hides_errors(descriptor) : was_reset_for_all_holders(socket, descriptor)) return;
   note_reset(socket, descriptor);
   socket.note(Fact::kShutForWriting);
   if (socket.holders.may_be_shared()) set_lasting_mark(descriptor, wire::kLossMark);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
   hold_reset(socket, descriptor);
+}
+
+// The parent may have left the slot with proof of its own. So memory that may have been parted is no ground
+// for a reset, and an error that the kernel has, or is about to get, must stay there.
+bool report_parents_loss(Socket& socket) {
+  const int descriptor = socket.descriptor;
+  const uint32_t header = socket.mapping->shared->header.state.load();
+  if ((header & (Header::kSealed | Header::died(1 - socket.side))) == Header::kSealed) return false;
+  const InBothTurns turns(socket);
+  const KeptIntact intact(descriptor);
+  if (!looks_ended(descriptor) || ((poll_now(descriptor, 0) & POLLERR) != 0 && fin_hides_errors(descriptor)))
+    return false;
+  report_loss(socket, descriptor);
+  return true;
 }
 
 void reset_connection(Socket& socket, int descriptor) {

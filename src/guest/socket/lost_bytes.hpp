@@ -79,6 +79,8 @@ void pass_doubt_to_child(Socket& socket);
 void forget_doubt(Socket& socket);
 // For a socket with a slot, whose fate has become known. The other holders are told only of a safe one.
 void end_doubt(Socket& socket, Fate fate);
+// For a waking child (idle_child.hpp) that finds Fate::kLost. False if it must be in doubt instead.
+bool report_parents_loss(Socket& socket);
 
 // These two need both turns too.
 

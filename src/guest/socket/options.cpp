@@ -210,7 +210,7 @@ class HeldChange {
     if (!has_unread_in_ring(socket_) || socket_.has(Fact::kRingIsNonsense)) return 0;
     constexpr uint32_t kHeld = Tenancy::kLingerWanted | Tenancy::kLingerDone | Tenancy::kAnswersForUnread;
     if ((own_tenancy(socket_).state.load() & kHeld) != 0) kWhileUnread.apply(socket_.descriptor);
-    return may_be_rebuilt(socket_) ? std::nullopt : std::optional(result);
+    return has_any_holder_saved(socket_) ? std::nullopt : std::optional(result);
   }
 
   Socket& socket_;

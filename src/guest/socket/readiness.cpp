@@ -51,7 +51,7 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   if (is_buffered && (events & kAlwaysReported) != 0 && may_be_rebuilt(socket))
     events = ask_again_after_rebuilding(socket, wanted);
   // Another holder or thread may have handed the bytes back since the kernel was asked.
-  if (socket.saved.load() != nullptr ? !is_buffered : may_come_from_hand_back(socket, events))
+  if (has_any_holder_saved(socket) ? !is_buffered : may_come_from_hand_back(socket, events))
     events = poll_now(socket.descriptor, wanted);
   if ((events & POLLERR) != 0 && drop_second_reset(socket)) events = poll_now(socket.descriptor, wanted);
   // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The

@@ -22,7 +22,7 @@ inline bool kernel_tells_all(const Socket& socket) {
 inline bool may_come_from_hand_back(const Socket& socket, uint32_t events) {
   return (events & kAlwaysReported) != 0 &&
          (socket.is(State::kHandingBack) ||
-          (socket.slot.load() == nullptr && socket.holders.may_be_shared()));
+          (socket.slot.load() == nullptr ? socket.holders.may_be_shared() : has_any_holder_saved(socket)));
 }
 
 inline bool writes_to_ring(const Socket& socket) {

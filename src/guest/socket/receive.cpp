@@ -158,6 +158,12 @@ class Reception {
   // A peek claims no bytes. Once the ring is frozen, the kernel may come to have some of them too.
   Next turn_from_ring_to_kernel() {
     const bool has_peeked = peek_ && transfer_.done > 0;
+    std::optional<InTurn> sending;
+    std::optional<KeptIntact> intact;
+    if (has_peeked && may_be_rebuilt(socket_)) {
+      sending.emplace(socket_, socket_.out.turn);
+      intact.emplace(descriptor());
+    }
     const Next next = turn_to_kernel();
     return has_peeked && channel::is_frozen(socket_.incoming(*slot_)) ? Next::kLookAgain : next;
   }
