@@ -57,8 +57,8 @@ TEST(Settings, SpellingsOfKubernetesAndPrometheusAreUnderstood) {
 TEST(Settings, PortsMayComeInRanges) {
   const std::vector<uint16_t> expected{22, 65533, 65534, 65535};
   EXPECT_EQ(load("tcp.ports = [22, '65533-65535', 65534]").tcp_ports, expected);
-  EXPECT_EQ(load("", {"tcp.ports=22, 65533:65535"}).tcp_ports, expected);
-  for (const char* text : {"", "9-", "-9", "9-8", "0-1", "1-65536", "1-2-3"})
+  EXPECT_EQ(load("", {"tcp.ports=22, 65533-65535"}).tcp_ports, expected);
+  for (const char* text : {"", "9-", "-9", "9-8", "0-1", "1-65536", "1-2-3", "80:8080"})
     EXPECT_THROW(parse_ports(text), std::runtime_error) << text;
 }
 
@@ -94,6 +94,10 @@ TEST(Settings, AComplaintNamesTheLineAndTheKey) {
       {"\nbugdet = '1GiB'", ":2: bugdet: no such setting"},
       {"[tcp]\n\nports = [70000]", ":3: tcp.ports: '70000' is not a whole number from 1 to 65535"},
       {"[tcp]\nports = 22", ":2: tcp.ports: expected a list"},
+      {"tcp.vms = ['db, cache']", ":1: tcp.vms: 'db, cache' has a comma"},
+      {"tcp.vms = ['db ']", ":1: tcp.vms: 'db ' begins or ends with a space"},
+      {"tcp.vms = ['shop/*']", ":1: tcp.vms: 'shop/*' is a pattern"},
+      {"fleet.listen = 'a:7'\nfleet.peers = ['fd00::2']", "fleet.peers: 'fd00::2' has several colons"},
       {"discovery.enabled = 'yes'", ":1: discovery.enabled: 'yes' is none of true, false"},
       {"metrics.listen = 'localhost'", ":1: metrics.listen: "},
       {"name = 'a'\nbudget = 1GiB", ":2: "},

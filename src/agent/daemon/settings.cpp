@@ -89,6 +89,16 @@ std::string text(const std::string& word) {
   return word;
 }
 
+// A switch for a name that no VM has does nothing, so what looks like a list or a pattern is refused.
+std::string vm_name(const std::string& word) {
+  if (word.find(',') != std::string::npos)
+    base::fail("'{}' has a comma: give each name its own quotes", word);
+  if (word.find_first_of("*?") != std::string::npos)
+    base::fail("'{}' is a pattern: give each VM's whole name", word);
+  if (word != trimmed(word)) base::fail("'{}' begins or ends with a space", word);
+  return word;
+}
+
 // An address or a host's name, with a port. Names are looked up by whoever uses the setting.
 std::string host_and_port(const std::string& word) {
   static const std::regex named(R"(([\w.-]*[A-Za-z][\w.-]*):(\d+))");
@@ -111,6 +121,9 @@ void complete_peers(Settings& settings) try {
   if (settings.fleet_listen.empty()) return;
   const std::string port = settings.fleet_listen.substr(settings.fleet_listen.rfind(':'));
   for (std::string& peer : settings.fleet_peers) {
+    if (!peer.starts_with('[') && std::ranges::count(peer, ':') > 1)
+      base::fail("'{}' has several colons: give each peer its own quotes, and an IPv6 address brackets",
+                 peer);
     if (peer.ends_with(']') || peer.find(':') == std::string::npos) peer += port;
     host_and_port(peer);
   }
@@ -155,7 +168,7 @@ const Key& key_named(const std::string& name) {
       {"homes", single(&Settings::homes, truth)},
       {"probe_seconds", {false, assign_probe_seconds}},
       {"restart_seconds", {false, assign_restart_seconds}},
-      {"tcp.vms", list(&Settings::tcp_vms, text)},
+      {"tcp.vms", list(&Settings::tcp_vms, vm_name)},
       {"tcp.ports", {true, assign_ports}},
       {"discovery.enabled", single(&Settings::discovery_enabled, truth)},
       {"discovery.folder", single(&Settings::discovery_folder, absolute_path)},
@@ -266,7 +279,9 @@ uint64_t parse_size(const std::string& text) {
 
 std::vector<uint16_t> parse_ports(const std::string& text) {
   const auto port = number(1, UINT16_MAX);
-  const size_t dash = text.find_first_of("-:", 1);
+  if (text.find(':') != std::string::npos)
+    base::fail("'{}' has a colon: list each port by itself, or write a range as in 8000-8099", text);
+  const size_t dash = text.find('-', 1);
   const uint32_t first = port(trimmed(text.substr(0, dash)));
   const uint32_t last = dash == std::string::npos ? first : port(trimmed(text.substr(dash + 1)));
   if (last < first) base::fail("the range '{}' ends before it begins", text);
