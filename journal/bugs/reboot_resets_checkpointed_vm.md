@@ -12,6 +12,6 @@ one that `is_awaited()`.
 
 **Runs.** The bug showed in each of the tester's runs. Control (the host stays off): kept. Plain TCP sends nothing here, and was not run.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** A dumped VM's record no longer depends on its host. A reboot leaves it as it is, and every host counts the VM as missing when its time is up.
 
 **Test.** `tests/bugs/migration/reboot_resets_checkpointed_vm.py`

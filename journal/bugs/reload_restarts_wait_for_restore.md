@@ -11,6 +11,6 @@ does not hasten it either. The script ends the VM's process and link in place of
 
 **Runs.** The bug showed in each of the tester's runs. Control: 15.5 s. Plain TCP gives no error at all.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** The notice of a dumped VM's departure carries the time of the dump, which is thus stored and passed on with it.
 
 **Test.** `tests/bugs/migration/reload_restarts_wait_for_restore.py`

@@ -11,6 +11,6 @@ process and link in place of a real dump, after `vm depart --images`.
 
 **Runs.** The bug showed in each of the tester's runs. Control (not retired): kept. Plain TCP sends nothing here, and was not run.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** `fleet retire` leaves the records of dumped VMs, and every host keeps their time. The retiring host does not take them over, since its own containers of the default tenant would then hear nothing of them.
 
 **Test.** `tests/bugs/migration/retire_resets_checkpointed_vm.py`

@@ -13,6 +13,6 @@ the VM's process and link in place of a real dump, after `vm depart --images`.
 
 **Runs.** The bug showed in each of the tester's runs. Control (the host stays): ECONNRESET after 15.5 s. Plain TCP gives no error at all.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** Every host counts a dumped VM as missing when its time is up, and does not wait for the host that dumped it to say so.
 
 **Test.** `tests/bugs/migration/unrestored_container_of_lost_host_hangs_partner.py`

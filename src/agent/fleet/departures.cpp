@@ -28,24 +28,31 @@ void Node::process_ended(const AddressRecord& record, Time now) {
   has_missing_vm_ = true;
 }
 
-// Under the default tenant, each host has a record of its own for the address.
+// Every host keeps the time, since the one that dumped the VM may fail, reboot or be retired meanwhile. Under
+// the default tenant, each host has a record of its own for the address.
 void Node::look_for_restore(const AddressRecord& record, Time now) {
-  const auto is_its_next = [&](const Directory::Dossier* other) {
+  const Directory::Dossier& known = *directory_.dossier(record.key);
+  const Directory::Dossiers all = directory_.with_address(record.key.address);
+  const auto next = std::ranges::find_if(all, [&](const Directory::Dossier* other) {
     return other->record.incarnation == record.incarnation && other->record.fate == VmFate::kRunning &&
            !other->record.is_awaited();
-  };
-  has_missing_vm_ = true;
-  if (std::ranges::any_of(directory_.with_address(record.key.address), is_its_next)) {
+  });
+  const Endpoint& host = record.host.endpoint;
+  const bool is_host_gone = !peers_.contains(host) || membership_.silence_of(host);
+  has_missing_vm_ |= next == all.end();
+  if (next == all.end()) {
+    if (now >= known.restore_due()) directory_.note_leaving(record, Stage::kMissing, now);
+  } else if (record.host.boot == self_.boot) {
     directory_.end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
-  } else if (now >= directory_.dossier(record.key)->learned + record.time_to_restore()) {
-    process_ended(record, now);
+  } else if (record.host.is_other_boot_of(self_) || (is_host_gone && (*next)->record.host == self_)) {
+    directory_.revise(record.key, VmFate::kRemoved, now, record.anchor);
   }
 }
 
 void Node::give_up_missing_vms(Time now) {
   has_missing_vm_ = false;
+  for (const AddressRecord& record : directory_.awaited()) look_for_restore(record, now);
   for (const AddressRecord& record : departures()) {
-    if (record.is_awaited()) look_for_restore(record, now);
     const std::optional<Time> since = directory_.dossier(record.key)->missing_since;
     has_missing_vm_ |= since.has_value();
     if (since && now >= *since + kDepartureGrace)

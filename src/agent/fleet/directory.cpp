@@ -123,7 +123,8 @@ void Directory::merge(const AddressRecord& record, Time now) {
     changes_.twin |= twins_.insert(record.host.boot).second;
   }
   AddressRecord kept = record;
-  if (other_boot && record.fate == VmFate::kRunning && !twins_.contains(record.host.boot)) {
+  if (other_boot && record.fate == VmFate::kRunning && !record.is_awaited() &&
+      !twins_.contains(record.host.boot)) {
     ++kept.version;
     kept.fate = VmFate::kDead;
     kept.since = now;
@@ -153,7 +154,7 @@ void Directory::date_stored_changes(Time now) {
 
 void Directory::note_leaving(AddressRecord record, Stage stage, Time now) {
   record.stage = stage;
-  if (stage == Stage::kMissing) record.since = now;
+  if (stage == Stage::kMissing || record.is_awaited()) record.since = now;
   take_notice(record, now);
 }
 
@@ -173,6 +174,7 @@ void Directory::take_notice(const AddressRecord& notice, Time now) {
   Dossier& known = found->second;
   const bool goes_missing = notice.stage == Stage::kMissing && !known.missing_since;
   if (!known.departed) known.departed_by = now;
+  if (!known.departed && notice.is_awaited()) known.dumped = notice.since;
   if (std::exchange(known.departed, true) && !goes_missing) return;
   if (goes_missing) {
     known.missing_since = notice.since;
@@ -336,7 +338,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   changes_.records.push_back(record);
   if (last.host.endpoint != record.host.endpoint) known.last_host = last.host.endpoint;
   known.record = record;
-  known.learned = now;
+  known.learned = known.dumped = now;
   known.departed = false;
   known.silenced = kNever;
   known.delivers = false;
@@ -354,6 +356,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   by_death_.erase(by_death_.begin(), by_death_.lower_bound({now - kLongestDrain, {}}));
   hosted_.erase(record.key);
   if (record.fate == VmFate::kRunning && record.host.boot == self_.boot) hosted_.insert(record.key);
+  record.is_awaited() ? void(awaited_.insert(record.key)) : void(awaited_.erase(record.key));
   index_if_adrift(known);
 }
 
@@ -389,7 +392,8 @@ void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
     Dossier& known = dossiers_.at(key);
     if (known.displaced && known.displaced->host == host && now - known.born < kLatestNews)
       note_displaced_died(known, now);
-    if (known.record.host != host || known.record.fate != VmFate::kRunning) continue;
+    if (known.record.host != host || known.record.fate != VmFate::kRunning || known.record.is_awaited())
+      continue;
     known.reboot = {by, now};
     // One that had left may be running elsewhere, and gets the time to show that.
     if (known.departed) known.missing_since = known.missing_since.value_or(now);

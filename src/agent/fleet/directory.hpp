@@ -14,6 +14,7 @@
 //   Its record   Then                                Standing    Its connections
 //   running                                          kRunning    follow its host's life
 //   running      a notice that it has departed       kDeparted   the same, but it is no sign of that life
+//   awaited      its time runs out, on any host      kMissing    are kept until then, whatever its host does
 //   running      a notice that it is missing         kMissing    are kept while the address answers
 //   dead         nobody announced it in time         kGivenUp    the same
 //   either       its host's next boot has spoken     kOutlived   the same
@@ -68,6 +69,7 @@ class Directory {
   struct Dossier {
     AddressRecord record;
     Time learned{};               // when this agent got the record
+    Time dumped{};                // if the record is awaited. Its notice of departure says when
     Time born{};                  // the earliest start that any record of this incarnation has given
     Time changed_hands = kNever;  // the address has had its present owner since this time at the latest
     Time predecessor_died = kNever;
@@ -88,6 +90,10 @@ class Directory {
 
     [[nodiscard]] bool is_delivering(Time now) const {
       return delivers && now < record.since + kLongestDrain;
+    }
+    [[nodiscard]] Time restore_due() const { return dumped + record.time_to_restore(); }
+    [[nodiscard]] bool awaits_restore(Time now) const {
+      return record.is_awaited() && !missing_since && now < restore_due();
     }
     // It may be running on a host that has not announced it.
     [[nodiscard]] bool is_adrift() const {
@@ -171,6 +177,8 @@ class Directory {
                                   const AddressKey& from = {}, size_t most = SIZE_MAX) const;
   // The running VMs that this host answers for.
   [[nodiscard]] std::vector<AddressRecord> hosted() const;
+  // Those that are between a dump and a restore, on any host, and have not gone missing.
+  [[nodiscard]] std::vector<AddressRecord> awaited() const;
   [[nodiscard]] size_t size() const { return dossiers_.size() - moves_; }
   // By the word of a host that saw it, and not by a guess of another.
   [[nodiscard]] bool is_dead(const Resident& vm) const;
@@ -220,8 +228,9 @@ class Directory {
 
   HostBoot self_;
   std::map<AddressKey, Dossier, ByAddress> dossiers_;
-  // The indexes. Each but the first may also have keys that no longer belong there.
+  // The indexes. Each but the first two may also have keys that no longer belong there.
   std::set<AddressKey> hosted_;
+  std::set<AddressKey> awaited_;
   std::map<Address, std::vector<AddressKey>> by_host_;  // that a dossier names
   std::set<std::pair<Time, AddressKey>> by_death_;
   std::set<AddressKey> heard_adrift_;

@@ -90,6 +90,7 @@ void Node::retire(const Address& address, Time now) {
   if (!host) base::fail("no host of the fleet has the address {}", address.text());
   std::set<AddressKey> vms;
   add_vms_of({*host}, vms);
+  std::erase_if(vms, [&](const AddressKey& key) { return directory_.dossier(key)->awaits_restore(now); });
   const auto silence = membership_.silence_of(*host);
   if (!vms.empty() && !silence)
     base::fail("{} still answers, and has a VM at {}", address.text(), vms.begin()->address.text());

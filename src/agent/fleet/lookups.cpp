@@ -20,7 +20,7 @@ AddressRecord Directory::Dossier::notice() const {
     return made;
   }
   made.stage = missing_since ? Stage::kMissing : Stage::kDeparted;
-  made.since = missing_since.value_or(record.since);
+  made.since = missing_since.value_or(record.is_awaited() ? dumped : record.since);
   return made;
 }
 
@@ -89,6 +89,14 @@ std::vector<AddressRecord> Directory::hosted() const {
   return records;
 }
 
+std::vector<AddressRecord> Directory::awaited() const {
+  std::vector<AddressRecord> records;
+  for (const AddressKey& key : awaited_) {
+    if (!dossier(key)->missing_since) records.push_back(*find(key));
+  }
+  return records;
+}
+
 std::vector<AddressKey> Directory::vacant(Time now) const {
   std::vector<AddressKey> keys;
   for (auto next = by_death_.upper_bound({now - kLongestDrain, {}}); next != by_death_.end(); ++next) {
@@ -126,6 +134,7 @@ void Directory::drop_old(Time time, size_t calls) {
     const auto next = by_host_.upper_bound(last_dropped_);
     last_dropped_ = (next == by_host_.end() ? by_host_.begin() : next)->first;
     drop(last_dropped_, [&](const AddressRecord& record) {
+      if (record.is_awaited()) return dossier(record.key)->restore_due() < time;
       return record.fate != VmFate::kRunning && record.since < time &&
              (record.key.tenant != kHostsTenant || record.host.boot != self_.boot);
     });
@@ -134,7 +143,7 @@ void Directory::drop_old(Time time, size_t calls) {
 
 void Directory::drop_host(const Endpoint& host) {
   drop(host.address, [&](const AddressRecord& record) {
-    return record.fate == VmFate::kRunning && record.host.endpoint == host;
+    return record.fate == VmFate::kRunning && record.host.endpoint == host && !record.is_awaited();
   });
 }
 
@@ -149,6 +158,7 @@ void Directory::drop(const Address& host, const std::function<bool(const Address
     if (key.tenant == kHostsTenant) --moves_;
     log_.erase(known.logged);
     hosted_.erase(key);
+    awaited_.erase(key);
     heard_adrift_.erase(key);
     dossiers_.erase(key);
     return true;

@@ -55,7 +55,8 @@ void Node::learn(const AddressRecord& record, Time now) {
   if (record.fate != VmFate::kRunning || named == self_.endpoint.address || record.host.boot == self_.boot)
     return;
   if (const AddressRecord* move = directory_.move_from(named);
-      move != nullptr && move->host.boot == record.host.boot && is_ghost(record.host.endpoint))
+      move != nullptr && (move->host.boot == record.host.boot || record.is_awaited()) &&
+      is_ghost(record.host.endpoint))
     return;
   OtherHost& host = peer(record.host.endpoint);
   membership_.set_greeted(record.host.endpoint, kNever);

@@ -45,8 +45,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
       ruling.drained_by = std::min(ruling.challenge_before, known->born + kLongestQueue);
     ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
-    if (record.is_awaited() && !known->missing_since && now < known->learned + record.time_to_restore())
-      return {.reset_before = ruling.reset_before, .exited = ruling.exited};
+    if (known->awaits_restore(now)) return {.reset_before = ruling.reset_before, .exited = ruling.exited};
     rule_on_silence(ruling, *known, silence_from, now);
     ruling.wants_ping = now < seeking_until_ && !known->departed &&
                         membership_.is_unanswered(record.host.endpoint, now - kHeldUp);

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a host reboots after a VM was checkpointed there, the VM's partners are reset, long before its time is up.
-# Harm: reset
-# Rank: 30
+# Status: fixed
 """A host is emptied by checkpoints and rebooted, as for a new kernel. docs/fleet.md says that a dumped VM's connections
 are "kept for 15 minutes or the time that it was given, even if its host goes away".
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Each reload or restart of the agent starts a checkpointed VM's time limit afresh, so its partners' error comes up to 15 minutes late.
-# Harm: delay
-# Rank: 45
+# Status: fixed
 """docs/migration.md: if nothing restores a checkpoint within its time, the partners get an error.
 
 `control` leaves the reload out.

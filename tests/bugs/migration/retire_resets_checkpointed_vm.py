@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `fleet retire` resets the connections to a VM that was checkpointed on that host and is not yet restored, long before its time is up.
-# Harm: reset
-# Rank: 45
+# Status: fixed
 """A host is emptied by checkpoints, switched off and retired. docs/fleet.md says that a dumped VM's connections are
 "kept for 15 minutes or the time that it was given, even if its host goes away".
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Under the default tenant, the partners of a checkpointed container that is never restored get no error if its host has gone away.
-# Harm: delay
-# Rank: 45
+# Status: fixed
 """docs/fleet.md: the connections of a dumped VM are "kept for 15 minutes or the time that it was given, even if its
 host goes away. Then reset". Each host gives its containers a tenant of its own, as here.
 
