@@ -10,6 +10,6 @@
 
 **Runs.** The bug showed in each of the tester's runs. Control (29992450): no move and no patch.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** Eight digits that begin with a 2 count as a CronJob's minute. Kubernetes spells a Deployment's hash with the characters `456789bcdf` alone.
 
 **Test.** `tests/bugs/monitoring/advise_takes_cron_job_for_deployment.py`

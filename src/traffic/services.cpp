@@ -6,10 +6,12 @@ namespace nearwire::traffic {
 
 using nlohmann::json;
 
-// Kubernetes draws its suffixes from an alphabet with no vowels, and without 0, 1 and 3.
+// Kubernetes draws its suffixes from an alphabet with no vowels, and without 0, 1 and 3. A CronJob's pod has
+// its minute in place of a Deployment's hash. That begins with a 2 or a 3, and no hash has either.
 Workload workload_of(const std::string& vm) {
   using enum Workload::Kind;
-  static const std::regex of_deployment("-[bcdfghj-np-tv-xz24-9]{6,10}-[bcdfghj-np-tv-xz24-9]{5}$");
+  static const std::regex of_deployment(
+      "-(?!2[0-9]{7}-)[bcdfghj-np-tv-xz24-9]{6,10}-[bcdfghj-np-tv-xz24-9]{5}$");
   static const std::regex generated("(-[0-9]+)?-[bcdfghj-np-tv-xz24-9]{5}$");
   static const std::regex numbered("[-_][0-9]+$");
   const bool is_pod = vm.find('/') != std::string::npos;

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `advise` takes many pods of CronJobs for a Deployment's. It moves them, and `--kubernetes` patches a Deployment that does not exist.
-# Harm: operations
-# Rank: 30
+# Status: fixed
 """docs/advice.md: "A pod stays where it is unless it belongs to a Deployment or a StatefulSet". A CronJob's pod has the
 minute of its start in its name, which passes for a Deployment's hash unless it has a 0, 1 or 3.
 
