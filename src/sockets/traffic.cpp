@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/netns.hpp"
@@ -51,8 +52,10 @@ Flow Translator::as_peer_knows(Flow flow) {
 TrafficReader::TrafficReader(int netns)
     : netns_(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a network namespace")) {}
 
-TrafficReader::Counts TrafficReader::read_counts() const {
+TrafficReader::Counts TrafficReader::read_counts() {
   Counters of = counters_of_netns(netns_.get());
+  const int64_t forwarded = of["IpForwDatagrams"] + of["Ip6OutForwDatagrams"];
+  has_forwarded_ = std::exchange(forwarded_, forwarded) != forwarded;
 
   // These count a packet before segmentation offload splits it, and so with one header.
   const int64_t packets = of["IpOutRequests"] + of["Ip6OutRequests"];
@@ -73,7 +76,13 @@ Amount TrafficReader::estimate_unseen(const Counts& now, const Amount& seen) {
   const double share = static_cast<double>(segments) / (static_cast<double>(segments) + datagrams);
   // About as many connections have closed as were opened, each with a FIN.
   const uint64_t fins = std::min<uint64_t>(now.opened - counts_->opened, segments);
-  return {static_cast<uint64_t>(static_cast<double>(bytes) * share), segments - fins};
+  Amount unseen{static_cast<uint64_t>(static_cast<double>(bytes) * share), segments - fins};
+  // The count of bytes includes those that were routed for others. The count of segments does not.
+  if (has_forwarded_) {
+    const uint64_t each = seen.segments != 0 ? seen.bytes / seen.segments : 0;
+    unseen.bytes = std::min(unseen.bytes, unseen.segments * std::max<uint64_t>(each, kUsualSegmentBytes));
+  }
+  return unseen;
 }
 
 void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {

@@ -109,7 +109,7 @@ class TrafficReader {
     std::optional<Flow> translated;
   };
 
-  [[nodiscard]] Counts read_counts() const;
+  Counts read_counts();
   Amount estimate_unseen(const Counts& now, const Amount& seen);
   void translate(std::vector<Traffic::Connection>& connections);
 
@@ -118,6 +118,8 @@ class TrafficReader {
   // The connections are read a moment after the counts, and may be ahead of them by this much.
   int64_t bytes_ahead_ = 0;
   int64_t segments_ahead_ = 0;
+  int64_t forwarded_ = 0;                      // packets
+  bool has_forwarded_ = false;                 // since the last reading
   std::unordered_map<uint64_t, Known> known_;  // by cookie
   bool knows_connections_ = false;             // `known_` is as new as `counts_`
 };

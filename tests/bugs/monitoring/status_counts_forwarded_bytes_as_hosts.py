@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If the host's own network is a VM, `status` also counts the bytes that it routes for other VMs as its own unseen traffic.
-# Harm: operations
-# Rank: 25
+# Status: fixed
 """The host is a VM, and routes 50 MB from another VM to a machine outside. Its own connections carry a few bytes.
 
 Control: nothing is routed.
