@@ -6,6 +6,6 @@ A model found it in 0.4.0, as an independent tester.
 
 **Cause, as read.** The agents' own datagrams count as answers in the check of the fleet.
 
-**Fix.** It is open, and none has been tried yet.
+**Fix.** `doctor` pings each other host itself, from the agent's address, and fails if one stays silent for 4 s.
 
 **Test.** `tests/bugs/monitoring/doctor_passes_with_pings_blocked.py`

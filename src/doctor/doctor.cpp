@@ -17,6 +17,7 @@
 #include "base/paths.hpp"
 #include "control/client.hpp"
 #include "control/places.hpp"
+#include "doctor/pings.hpp"
 #include "doctor/probes.hpp"
 #include "doctor/real_vms.hpp"
 #include "doctor/reconnecting.hpp"
@@ -146,6 +147,9 @@ std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
       base::fail("{} cannot reach {} of {} hosts", name, silent, hosts);
     if (const int mute = fleet.at("mute_hosts"))
       base::fail("the agents of {} hosts do not answer {}", mute, name);
+    if (const auto deaf = hosts_deaf_to_pings(folder); !deaf.empty())
+      base::fail("{} hosts do not answer the pings of {}, such as {}", deaf.size(), name,
+                 deaf.begin()->text());
   }
   return fmt::format("{} of {} hosts answer", hosts, hosts);
 }

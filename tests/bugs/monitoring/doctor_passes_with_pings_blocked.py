@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `doctor` passes on a host whose firewall drops pings. A freeze of that host's agent can then be taken for its death.
-# Harm: operations
-# Rank: 27
+# Status: fixed
 """Two hosts form a fleet, and one drops pings. `doctor` should fail on one of them.
 
 Control: nothing is dropped, and it passes on both.
