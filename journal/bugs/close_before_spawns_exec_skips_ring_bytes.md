@@ -10,6 +10,6 @@ The command read only the later bytes, and a clean end of file.
 **Fix.** While a `vfork` child lives, a `close` or `dup2` of a socket's last descriptor first has its unread bytes handed back.
 If no agent does that, it marks the socket, and the child's copy gives `ENOTCONN`. Waiting for the `exec` was ruled out, since the child may be waiting for the thread that closes.
 
-**Not covered.** By the code, a `fork` or spawn that begins in the middle of another thread's `close` can still inherit the socket without its bytes. No script has shown that.
+[A later fix](call_in_mid_close_skips_ring_bytes.md) covers a `fork` or spawn that begins in the middle of the `close`.
 
 **Test.** `tests/bugs/fork_and_exec/close_before_spawns_exec_skips_ring_bytes.py`

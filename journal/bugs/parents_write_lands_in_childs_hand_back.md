@@ -9,7 +9,6 @@ the peer read `one three` for `one two three`.
 in repair mode.
 
 **Fix.** `may_be_rebuilt` holds for as long as a socket has a slot beside an idle child. So writes over TCP, `shutdown`, option calls and peeks that go on into the
-kernel's queue take the gate, at three `fcntl` calls each. Ring calls cost the same as before. By reading, a process that takes the socket with `pidfd_getfd` can still
-overtake such a write. No fix for that was tried.
+kernel's queue take the gate, at three `fcntl` calls each. Ring calls cost the same as before. [A later fix](holders_write_lands_in_takers_hand_back.md) covers a process that takes the socket with `pidfd_getfd`.
 
 **Test.** `tests/bugs/hand_back/parents_write_lands_in_childs_hand_back.py`.

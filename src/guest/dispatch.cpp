@@ -101,7 +101,8 @@ long on_socket(const Call& call) {
 
 template <long (*if_socket)(Socket&, const Call&), Handler otherwise>
 long on_socket_or(const Call& call) {
-  return is_a(Kind::kSocket, call.arg[0]) ? on_socket<if_socket>(call) : otherwise(call);
+  return settled_file_at(Kind::kSocket, call.arg[0]) != nullptr ? on_socket<if_socket>(call)
+                                                                : otherwise(call);
 }
 
 long wait_on_set(const Call& call) {

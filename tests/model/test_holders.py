@@ -85,6 +85,12 @@ def test_only_a_planted_bug_lets_a_parent_overtake_its_childs_resend(tmp_path, b
     assert ("pan:1: assertion violated" if bug else "errors: 0") in output and "too small" not in output
 
 
+@pytest.mark.parametrize("bug", [None, "NO_SECOND_LOOK", "LOOK_BEFORE_FREEZE"])
+def test_only_a_planted_bug_lets_a_takers_hand_back_swallow_a_call(tmp_path, bug):
+    output = search(tmp_path, f"BUG_{bug}", name="holders_taken.pml")
+    assert ("pan:1: assertion violated" if bug else "errors: 0") in output and "too small" not in output
+
+
 def test_a_resent_byte_comes_once_and_in_its_place(tmp_path):
     output = search(tmp_path, name="last_byte.pml")
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output

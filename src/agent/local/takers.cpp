@@ -50,6 +50,8 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side, bool has_dep
   if (has_departed)
     base::fail("the VM's memory may be being copied, and the copy would miss the ring's freezing");
   channel::freeze(ring);
+  if ((memory.tenancy(slot, side).state.load() & Tenancy::kIsInCall) != 0)
+    base::fail("the holder is in the middle of a call");
   const uint32_t tenancy = memory.tenancy(slot, side).state.fetch_or(Tenancy::kAnswersForUnread);
   channel::View view;
   view.channel = &memory;

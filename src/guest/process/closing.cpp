@@ -42,10 +42,11 @@ void hand_back_for_next_program(int descriptor) {
 }
 
 // Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
+// `end_closing` must follow before the lock is free.
 Socket* unfollow_for_close(int descriptor) {
   Socket* socket = socket_at(descriptor);
   remove_fired_one_shots(descriptor);
-  unfollow(descriptor, true);
+  unfollow(descriptor, true, socket != nullptr ? &closing_file : nullptr);
   return socket != nullptr && socket->kind == Kind::kSocket && socket->descriptor >= 0 ? socket : nullptr;
 }
 
@@ -89,6 +90,14 @@ void await_acceptors(int descriptor) {
   }
 }
 
+// Once the guest has forgotten such a socket, no other thread may read it, or give it to a child or to the
+// next program. With unread bytes it never lingers.
+bool could_mislead_other_threads(int descriptor) {
+  const Socket* socket = socket_at(descriptor);
+  return *channel::single_threaded == 0 && socket != nullptr &&
+         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->doubt.load() != 0);
+}
+
 bool may_hold_up_others(int descriptor) {
   return is_a(Kind::kSocket, descriptor) && has_another_thread() && may_linger(descriptor);
 }
@@ -116,12 +125,7 @@ void await_unparking(int descriptor) {
 // Keeps a socket that may linger open until the lock is free again.
 class LateClose {
  public:
-  explicit LateClose(int descriptor) {
-    if (!may_hold_up_others(descriptor)) return;
-    const Locked locked(process_lock);
-    const Socket* socket = socket_at(descriptor);
-    if (socket != nullptr && socket->descriptor_count == 1) copy_ = private_copy(descriptor);
-  }
+  LateClose() = default;
   ~LateClose() {
     if (copy_ < 0) return;
     {
@@ -132,6 +136,12 @@ class LateClose {
   }
   LateClose(const LateClose&) = delete;
   LateClose& operator=(const LateClose&) = delete;
+
+  // With process_lock.
+  void keep(int descriptor) {
+    if (may_hold_up_others(descriptor) && socket_at(descriptor)->descriptor_count == 1)
+      copy_ = private_copy(descriptor);
+  }
 
  private:
   int copy_ = -1;
@@ -168,11 +178,14 @@ long copy_descriptor(const Call& call) {
   }
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
-  if (replaces && from != onto) hand_back_for_vfork_children(onto);
   if (replaces && from != onto) OtherFile::give_back_number(onto);
-  const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
+  LateClose replaced;
   const Locked locked(process_lock);
   if (replaces) await_end_of_loans(onto);
+  if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) {
+    hand_back_for_vfork_children(onto);
+    replaced.keep(onto);
+  }
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces &&
       (from == onto || (call.number == SYS_dup3 && (static_cast<int>(call.arg[2]) & ~O_CLOEXEC) != 0) ||
@@ -186,6 +199,7 @@ long copy_descriptor(const Call& call) {
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
   Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
+  const OnExit closed([onto] { end_closing(onto); });
   const ProgramTakesNumber taking;
   const long result = close_beside(remaining, call);
   if (result < 0) return result;
@@ -206,17 +220,19 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   hand_back_for_next_program(descriptor);
-  hand_back_for_vfork_children(descriptor);
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
     const OnExit dislodged(end_dislodging);
     const Locked locked(process_lock);
     await_acceptors(descriptor);
-    await_end_of_loans(descriptor);
+    hand_back_for_vfork_children(descriptor);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
+    const bool is_urgent = could_mislead_other_threads(descriptor);
+    const OnExit closed([descriptor] { end_closing(descriptor); });
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
+    if (remaining == nullptr && is_urgent && !may_linger(descriptor)) return make(call);
   }
   if (remaining == nullptr) return make(call);  // may linger
   await_unparking(descriptor);

@@ -18,6 +18,7 @@ using Kind = File::Kind;
 using wire::Reason;
 
 File parked_file{0, Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
+int parked_count;
 
 template <typename Close>
 void unpark(Socket& socket, Close close) {
@@ -26,6 +27,7 @@ void unpark(Socket& socket, Close close) {
   for (int descriptor = 0; cookie != 0 && descriptor < descriptor_limit(); ++descriptor) {
     if (!is_parked(descriptor) || cookie_of(descriptor) != cookie) continue;
     set_file_at(descriptor, nullptr);
+    --parked_count;
     close(call_of(SYS_close, descriptor));
   }
 }
@@ -133,12 +135,12 @@ void release_if_call_is_over(Socket& socket) {
   if (socket.users.fetch_sub(1) == 1) release_locked(socket);
 }
 
-void unfollow(int descriptor, bool is_open) {
+void unfollow(int descriptor, bool is_open, File* stand_in) {
   if (is_open) OtherFile::try_to_give_back_number(descriptor, Deadline::kNever);
   File* file = file_at(descriptor);
-  if (file == nullptr || file->kind == Kind::kPrivate) return;
+  if (file == nullptr || file == &closing_file || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);
-  set_file_at(descriptor, nullptr);
+  set_file_at(descriptor, stand_in);
   // The kernel keeps a socket open for a call under way, but the close takes this process's mark off it. A
   // relative must not conclude that it is the only holder.
   Holders* const family = is_open ? holders_with_relatives(*file) : nullptr;
@@ -199,11 +201,16 @@ void close_or_park(Socket& remaining, int descriptor) {
     return;
   sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC);
   set_file_at(descriptor, &parked_file);
+  ++parked_count;
   remaining.parked_cookie = cookie_of(descriptor);
 }
 
 bool is_parked(int descriptor) {
   return file_at(descriptor) == &parked_file;
+}
+
+bool has_parked_descriptors() {
+  return parked_count != 0;
 }
 
 void close_parked(Socket& socket) {

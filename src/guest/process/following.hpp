@@ -38,12 +38,14 @@ long close_beside(Socket* remaining, const Call& call);
 // is private, and keeps its number from the next file.
 void close_or_park(Socket& remaining, int descriptor);
 bool is_parked(int descriptor);
+bool has_parked_descriptors();
 // Closes the socket's parked descriptors if it can. Otherwise the socket will be posted as unsettled.
 void close_parked(Socket& socket);
 // In the child of a fork.
 void forget_calls_under_way();
-// Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
-void unfollow(int descriptor, bool is_open);
+// Before the descriptor is closed, or, if `is_open` is false, on finding that it was. Its word then names
+// `stand_in`.
+void unfollow(int descriptor, bool is_open, File* stand_in = nullptr);
 void unfollow_everywhere(const File& file);
 // For a socket that has been posted as unsettled. Ends a close that waited for a short call.
 void release_if_call_is_over(Socket& socket);

@@ -11,8 +11,7 @@ namespace {
 // A hand-back makes the socket look so for a moment.
 bool has_ended(Socket& socket) {
   const InTurn turn(socket, socket.out.turn);
-  std::optional<KeptIntact> intact;
-  if (may_be_rebuilt(socket)) intact.emplace(socket.descriptor);
+  const Gate gate(socket, socket.descriptor);
   return tcp_state(socket.descriptor) == TcpState::kClosed &&
          (poll_now(socket.descriptor, POLLRDHUP) & POLLRDHUP) != 0;
 }

@@ -161,6 +161,23 @@ bool has_vfork_child() {
   return false;
 }
 
+// With process_lock, for a socket that the children will not find in the table.
+void warn_children_of_unread(Socket& socket) {
+  end_rings(socket);
+  const SavedBytes* saved = socket.saved.load();
+  if (saved != nullptr ? saved->unread_now(socket.descriptor) == 0 : !has_unread_in_ring(socket)) return;
+  if (!set_lasting_mark(socket.descriptor, wire::kDiscardMark)) fail_visibly(socket.descriptor);
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older)
+    thread->vfork_loan.may_lack_bytes = true;
+}
+
+// The child gets the descriptors that another thread's close has parked.
+void warn_child_of_parked() {
+  for (Socket& socket : sockets) {
+    if (socket.parked_cookie != 0 && socket.descriptor_count == 0) warn_children_of_unread(socket);
+  }
+}
+
 }  // namespace
 
 RaisedLimit::RaisedLimit() {
@@ -264,25 +281,27 @@ long dispatch_in_vfork_child(const Call& call) {
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
+// The last look comes with no break in the lock before the close, since a child may begin at any moment.
 void hand_back_for_vfork_children(int descriptor) {
-  const Socket* known = socket_at(descriptor);
-  if (known == nullptr || !known->holders.may_be_shared() || is_kernels_alone(*known)) return;
-  {
-    const Locked locked(process_lock);
+  const auto socket_at_stake = [descriptor]() -> Socket* {
     await_end_of_loans(descriptor);
-    if (known->descriptor_count != 1 || !has_vfork_child()) return;
+    Socket* socket = socket_at(descriptor);
+    if (socket == nullptr || socket->descriptor_count != 1 || !socket->holders.may_be_shared() ||
+        is_kernels_alone(*socket) || !has_vfork_child())
+      return nullptr;
+    return socket;
+  };
+  if (socket_at_stake() == nullptr) return;
+  process_lock.unlock();
+  {
+    const SocketInUse closing(descriptor);
+    HandBackPatience patience;
+    if (Socket* socket = closing.get(); socket != nullptr && try_to_end_rings_and_save(*socket) &&
+                                        buffered_bytes(*socket) > 0 && is_agent_there())
+      try_hand_back(*socket, patience);
   }
-  const SocketInUse closing(descriptor);
-  Socket* socket = closing.get();
-  if (socket == nullptr) return;
-  if (try_to_end_rings_and_save(*socket)) {
-    if (socket->saved.load() == nullptr || buffered_bytes(*socket) == 0) return;
-    if (HandBackPatience patience; is_agent_there() && try_hand_back(*socket, patience)) return;
-  }
-  const Locked locked(process_lock);
-  if (!set_lasting_mark(socket->descriptor, wire::kDiscardMark)) fail_visibly(socket->descriptor);
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older)
-    thread->vfork_loan.may_lack_bytes = true;
+  process_lock.lock();
+  if (Socket* socket = socket_at_stake()) warn_children_of_unread(*socket);
 }
 
 // It has no limit, since the socket's next number may be another connection's in the child.
@@ -306,6 +325,7 @@ void begin_vfork_loan(Thread& thread) {
   while (tag != 0 && in_use[tag]) ++tag;
   thread.vfork_loan.tag = tag;
   thread.vfork_loan.may_lack_bytes = false;
+  if (has_parked_descriptors()) warn_child_of_parked();
   thread.vfork_loan.parent.begin_to_show();
 }
 

@@ -58,8 +58,9 @@ bool lend_if_set(int descriptor);
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 
-// Before the program closes or replaces a socket's last descriptor, with no lock held. A child may have a
-// copy, and will find no record of the unread bytes. If no agent hands them back, its copy fails visibly.
+// Before the program closes or replaces a descriptor. If it is a socket's last, a child may have a copy, and
+// will find no record of the unread bytes. If no agent hands them back, that copy fails visibly. It begins
+// and ends as `await_end_of_loans` does.
 void hand_back_for_vfork_children(int descriptor);
 
 // Before the program closes or replaces a descriptor. A child that is at work on its socket has no other

@@ -122,7 +122,8 @@ bool Holders::confirm_alone(File& socket) {
     cookie_ = restored_cookie_;
   }
   remove_lasting_marks(descriptor, wire::mark_fields(wire::kUnreadMark, wire::kAbandonedMark));
-  if (may_be_shared()) remove_lasting_marks(descriptor, wire::kProofMark);
+  if (may_be_shared())
+    remove_lasting_marks(descriptor, wire::mark_fields(wire::kProofMark, wire::kDiscardMark));
   forget_relatives(descriptor);
   was_shared_ = was_ever_shared();
   alone_at_ = children.load();

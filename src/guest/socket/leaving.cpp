@@ -159,8 +159,7 @@ void drain(Socket& socket) {
   const TurnsIfFree turns(socket);
   if (!turns) return;
   if (fate == Fate::kLost) {
-    std::optional<KeptIntact> intact;
-    if (may_be_rebuilt(socket)) intact.emplace(socket.descriptor);
+    const Gate gate(socket, socket.descriptor);
     is_nonsense ? reset_connection(socket, socket.descriptor) : report_loss(socket, socket.descriptor);
     socket.note(Fact::kSentAreSettled);
   }
@@ -249,10 +248,30 @@ HeldOptions options_to_show(Socket& socket) {
   return now;
 }
 
+// The agent freezes the ring for a taker, and then looks for the bit. This does the two the other way round.
+Gate::Gate(Socket& socket, int descriptor) {
+  if (socket.slot.load() != nullptr && !may_be_rebuilt(socket)) {
+    tenancy_ = &own_tenancy(socket);
+    tenancy_->state.fetch_or(Tenancy::kIsInCall);
+  }
+  if (!may_be_rebuilt(socket)) return;
+  let_takers_in();
+  intact_.emplace(descriptor);
+}
+
+Gate::~Gate() {
+  let_takers_in();
+}
+
+void Gate::let_takers_in() {
+  if (Tenancy* tenancy = std::exchange(tenancy_, nullptr)) tenancy->state.fetch_and(~Tenancy::kIsInCall);
+}
+
 long make_intact(Socket& socket, const Call& call) {
-  if (!may_be_rebuilt(socket)) return make(call);
+  const bool could_lose_fin = call.number == SYS_shutdown && has_unread_in_ring(socket);
+  if (!could_lose_fin && !may_be_rebuilt(socket)) return make(call);
   const InTurn turn(socket, socket.out.turn);
-  const KeptIntact intact(socket.descriptor);
+  const Gate gate(socket, socket.descriptor);
   return make(call);
 }
 

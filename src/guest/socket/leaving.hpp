@@ -51,6 +51,23 @@ inline bool may_be_rebuilt(const Socket& socket) {
   return (socket.holders.spells_token != 0 && socket.slot.load() != nullptr) || has_any_holder_saved(socket);
 }
 
+// Keeps every hand-back away from a call that does not sleep, with the sending turn. It is KeptIntact if
+// `may_be_rebuilt`. Otherwise it makes no system call, and keeps a taker from making that true.
+// tests/model/holders_taken.pml is a model of this.
+class Gate {
+ public:
+  Gate(Socket& socket, int descriptor);
+  ~Gate();
+  Gate(const Gate&) = delete;
+  Gate& operator=(const Gate&) = delete;
+
+ private:
+  void let_takers_in();
+
+  channel::Tenancy* tenancy_ = nullptr;  // while it has kIsInCall
+  std::optional<KeptIntact> intact_;
+};
+
 // Makes a call that does not sleep on the kernel's socket, through the gate (rebuilding.hpp) if need be. With
 // no turn or lock held.
 long make_intact(Socket& socket, const Call& call);

@@ -203,8 +203,7 @@ class Transmission {
         saved != nullptr ? saved->unread_now(descriptor()) > 0 : has_unread_in_ring(socket_);
     if (has_bytes || waited_ || transfer_.must_step_in_turn() ||
         (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
-      std::optional<KeptIntact> intact;
-      if (may_be_rebuilt(socket_)) intact.emplace(descriptor());
+      const Gate gate(socket_, descriptor());
       return has_ended_in_mid_call() ? Next::kReturn : write_kernel_at_once();
     }
     if (has_ended_in_mid_call()) return Next::kReturn;

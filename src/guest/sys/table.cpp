@@ -8,6 +8,7 @@ namespace nearwire::guest {
 
 ProcessLock process_lock;
 constinit DescriptorTable nearwire_descriptor_table{};
+constinit File closing_file{};
 
 namespace {
 
@@ -19,9 +20,25 @@ Atomic<uintptr_t> first_words[32];
 
 }  // namespace
 
+// A closed file loses its kind after its word has changed. The child of a fork that the guest did not prepare
+// may have inherited `closing_file`.
+[[gnu::hot]] File* settled_file_at(File::Kind kind, long descriptor) {
+  for (;;) {
+    File* file = file_at(descriptor);
+    if (file == nullptr || file->kind == kind) [[likely]]
+      return file;
+    if (file != &closing_file && file == file_at(descriptor)) return nullptr;
+    const Locked locked(process_lock);
+    end_closing(static_cast<int>(descriptor));
+  }
+}
+
+void end_closing(int descriptor) {
+  if (file_at(descriptor) == &closing_file) set_file_at(descriptor, nullptr);
+}
+
 [[gnu::hot]] File* acquire(File::Kind kind, long descriptor) {
-  while (File* file = file_at(descriptor)) {
-    if (file->kind != kind) return nullptr;
+  while (File* file = settled_file_at(kind, descriptor)) {
     uint32_t users = file->users.load();
     if (users == 0 || !file->users.compare_exchange(users, users + 1)) continue;
     if (file_at(descriptor) == file) return file;

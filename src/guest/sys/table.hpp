@@ -86,6 +86,13 @@ inline bool is_a(File::Kind kind, long descriptor) {
   return file != nullptr && file->kind == kind;
 }
 
+// In the word of a socket's descriptor from when the guest forgets it until the kernel has closed it, all of
+// which is under process_lock. A call that passed to the kernel meanwhile would skip unread bytes.
+[[gnu::visibility("hidden")]] extern File closing_file;
+
+// With no lock held. Waits for such a close. Null if the descriptor names no file of that kind.
+File* settled_file_at(File::Kind kind, long descriptor);
+
 // Returns the file with one more user, which the caller must `release`, or null.
 File* acquire(File::Kind kind, long descriptor);
 
@@ -106,6 +113,8 @@ void count_direct_calls(int descriptor);
 bool make_room_in_table(int descriptor);
 // Unless `file` is null, there must be room. The descriptor gets the file's path if it is `file->descriptor`.
 void set_file_at(int descriptor, File* file);
+// Clears the word if it is `closing_file`.
+void end_closing(int descriptor);
 // For a descriptor that names no object. There must be room.
 void set_borrowed(int descriptor);
 // Also to be called when `file.descriptor` has changed.

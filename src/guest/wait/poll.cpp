@@ -138,7 +138,7 @@ class Poll {
 
   uint32_t known_events(const PollList::Entry& entry, Source& source) {
     File* file = file_at(entry.descriptor);
-    if (file == nullptr || file->kind == Kind::kPrivate) return 0;
+    if (file == nullptr || file == &closing_file || file->kind == Kind::kPrivate) return 0;
     if (file->kind == Kind::kEpoll) {
       has_rings_ |= !as_set(*file).mappings.empty();
       return events_of_set(*file, entry);

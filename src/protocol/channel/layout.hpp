@@ -138,6 +138,8 @@ struct Tenancy {
   // Its parent: it is writing over TCP, and anything at all may follow the ring from now on.
   static constexpr uint32_t kParentIsWriting = 1 << 26;
   static constexpr uint32_t kChildIsBarred = 1 << 27;
+  // Guest: it is making a call that a hand-back would swallow, so no taker may get its unread bytes yet.
+  static constexpr uint32_t kIsInCall = 1 << 28;
   // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
   static constexpr uint32_t kAwaitsRoom = 256;
 
