@@ -62,6 +62,14 @@ bool ElfFile::has_section(std::initializer_list<std::string_view> choices) const
              choices, [names](std::string_view name) { return names.find(name) != std::string_view::npos; });
 }
 
+bool ElfFile::is_program() const {
+  const Elf64_Phdr* dynamic = segment(PT_DYNAMIC);
+  if (header_.e_type == ET_EXEC || dynamic == nullptr) return true;
+  Elf64_Dyn entries[64] = {};
+  read(entries, std::min(sizeof entries, dynamic->p_filesz), dynamic->p_offset);
+  return std::ranges::any_of(entries, [](const Elf64_Dyn& entry) { return entry.d_tag == DT_DEBUG; });
+}
+
 bool ElfFile::is_go() const {
   return has_section({".go.buildinfo", ".gopclntab"});
 }

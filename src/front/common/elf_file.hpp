@@ -46,6 +46,8 @@ class ElfFile {
 
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
+  // And no library, even one that can be run.
+  [[nodiscard]] bool is_program() const;
   [[nodiscard]] bool is_go() const;
   // The 19 of "go1.19.8", from a Go program's build information. 0 if that has none, as before Go 1.18.
   [[nodiscard]] int go_release() const;

@@ -66,6 +66,20 @@ template <typename Visit>
   }
 }
 
+// Calls `visit(address, is_branch)` for each that the code names, or that the file stores.
+template <typename Visit>
+void for_each_named_address(Code code, const FileImage& file, Visit visit) {
+  const uint64_t base = file.address_of(code.data());
+  for_each_relative_address(code, [&](uint8_t opcode, uint32_t, uint64_t, uint64_t target) {
+    visit(base + target, opcode != 0x8d);
+  });
+  for_each_stored_address(file, [&](uint64_t address) { visit(address, false); });
+  if (file.headers->header().e_type != ET_EXEC) return;
+  for_each_match(code, kMovedConstants, [&](uint32_t offset) {
+    if (offset + 2 + sizeof(uint32_t) <= code.size()) visit(value_at<uint32_t>(code, offset + 2), false);
+  });
+}
+
 // Whether plain instructions lead from `at` to one of the offsets. A branch forwards may go over a return.
 bool leads_to_any(std::span<const uint32_t> offsets, Code bytes, uint64_t at) {
   constexpr uint64_t kLongestRoutine = 4096;
@@ -142,20 +156,26 @@ Code FileImage::loaded_from(uint64_t address) const {
 bool Sites::is_any_led_to(std::span<const uint32_t> offsets, Code constants, Code code,
                           const FileImage& file) {
   const uint64_t first = file.address_of(constants.data());
-  const uint64_t base = file.address_of(code.data());
   bool is_found = false;
-  const auto look_from = [&](uint64_t address) {
+  for_each_named_address(code, file, [&](uint64_t address, bool /*is_branch*/) {
     is_found =
         is_found || (address - first < constants.size() && leads_to_any(offsets, constants, address - first));
-  };
-  for_each_relative_address(code,
-                            [&](uint8_t, uint32_t, uint64_t, uint64_t target) { look_from(base + target); });
-  for_each_stored_address(file, look_from);
-  if (file.headers->header().e_type != ET_EXEC) return is_found;
-  for_each_match(code, kMovedConstants, [&](uint32_t offset) {
-    if (offset + 2 + sizeof(uint32_t) <= code.size()) look_from(value_at<uint32_t>(code, offset + 2));
   });
   return is_found;
+}
+
+void Sites::expose_named_functions(const FileImage& file) {
+  const uint64_t base = file.address_of(code_.data());
+  for_each_named_address(code_, file, [&](uint64_t address, bool is_branch) {
+    const uint64_t offset = address - base;
+    if (is_branch || offset >= code_.size()) return;
+    const auto is_in = [&](size_t index) {
+      return index < count_ && landings_[index].function.parts[0].holds(offset);
+    };
+    const size_t above = std::ranges::lower_bound(all(), offset, {}, &Site::offset) - all().begin();
+    for (size_t index = above; is_in(index); ++index) landings_[index].is_exposed = true;
+    for (size_t index = above - 1; is_in(index); --index) landings_[index].is_exposed = true;
+  });
 }
 
 bool Sites::mark_landing(uint64_t offset, bool may_begin_function) {

@@ -12,7 +12,7 @@ namespace nearwire::front {
 namespace {
 
 // To be changed with the layout of a list, or with what the search finds.
-constexpr uint64_t kFormat = 15;
+constexpr uint64_t kFormat = 16;
 
 constexpr const char* kRootsCache = "/var/cache/nearwire";
 constexpr const char* kRootsFolder = "/var/cache/nearwire/sites";
@@ -119,7 +119,7 @@ CodeIdentity identity_of(const ElfFile& file, FileRange mapped) {
 }
 
 bool SiteList::fill(CodeIdentity identity, const uint8_t* mapping, Code code, std::span<const Site> sites,
-                    uint32_t traits) {
+                    const Findings& findings) {
   if (sites.size() > kMostSites) return false;
   std::ranges::copy(sites, sites_);
   header_ = {.identity = identity,
@@ -127,14 +127,15 @@ bool SiteList::fill(CodeIdentity identity, const uint8_t* mapping, Code code, st
              .code_offset = static_cast<uint32_t>(code.data() - mapping),
              .code_size = static_cast<uint32_t>(code.size()),
              .count = static_cast<uint32_t>(sites.size()),
-             .traits = traits};
+             .findings = findings};
   header_.digest = digest_with(code);
   return true;
 }
 
 uint64_t SiteList::digest_with(Code code) const {
   Digest digest;
-  digest << header_.code_offset << header_.code_size << header_.traits << std::as_bytes(sites());
+  digest << header_.code_offset << header_.code_size << std::as_bytes(std::span(&header_.findings, 1))
+         << std::as_bytes(sites());
   for (const Site& site : sites()) digest << std::as_bytes(site.bytes_in(code));
   return digest.value();
 }

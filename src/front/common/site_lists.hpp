@@ -31,11 +31,17 @@ enum Trait : uint32_t {
   kHasHiddenGenerator = 64,  // see rewriter/generators.hpp
 };
 
+// All that the search learns of a mapping besides its sites.
+struct Findings {
+  uint32_t traits = 0;
+  Stretch suspects[2];  // as offsets in the mapping, before its code and after it. See Suspects
+};
+
 class SiteList {
  public:
   // False if there are too many sites to save.
   bool fill(CodeIdentity identity, const uint8_t* mapping, Code code, std::span<const Site> sites,
-            uint32_t traits);
+            const Findings& findings);
   // False if no trusted list has been saved.
   bool load(CodeIdentity identity);
   void save() const;
@@ -47,7 +53,7 @@ class SiteList {
     return mapping.subspan(header_.code_offset, header_.code_size);
   }
   [[nodiscard]] std::span<const Site> sites() const { return {sites_, header_.count}; }
-  [[nodiscard]] uint32_t traits() const { return header_.traits; }
+  [[nodiscard]] const Findings& findings() const { return header_.findings; }
 
  private:
   static constexpr size_t kMostSites = 768;
@@ -58,7 +64,7 @@ class SiteList {
     uint32_t code_offset;  // in the mapping
     uint32_t code_size;
     uint32_t count;
-    uint32_t traits;
+    Findings findings;
   };
 
   [[nodiscard]] uint64_t digest_with(Code code) const;

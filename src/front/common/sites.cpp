@@ -17,11 +17,23 @@ constexpr auto kCandidates = [](const uint8_t* at) {
          (has_byte(at, 0, 0xcd) & has_byte(at, 1, 0x80));
 };
 
+// Only a libc, a linker or a language's runtime makes these by itself.
+bool is_runtimes(const Site& site) {
+  return site.number == SYS_arch_prctl || site.number == SYS_rt_sigaction;
+}
+
+// Unwinders know the return from a signal by its bytes, and the guest so knows musl's end of a thread.
+// Debuggers must find the callers of threads that wait for a lock.
+bool must_stay_as_it_is(const Site& site) {
+  return site.number == SYS_rt_sigreturn || site.number == SYS_exit || site.number == SYS_exit_group ||
+         site.number == SYS_munmap || site.number == SYS_futex;
+}
+
 }  // namespace
 
-bool Sites::are_any_among(Code constants, Code code, const FileImage& file) {
+Suspects Sites::among(Code constants, Code code, const FileImage& file) {
   constexpr size_t kMostSuspects = 1 << 18;
-  if (constants.size() > UINT32_MAX) return true;  // an offset could not name them all
+  if (constants.size() > UINT32_MAX) return {{}, true};  // an offset could not name them all
   uint32_t* suspects = nullptr;
   size_t count = 0;
   bool is_found = false;
@@ -34,8 +46,10 @@ bool Sites::are_any_among(Code constants, Code code, const FileImage& file) {
     if (!is_found) suspects[count++] = offset;
   });
   is_found = is_found || (count != 0 && is_any_led_to({suspects, count}, constants, code, file));
+  const Code bytes =
+      count != 0 ? constants.first(suspects[count - 1] + kSystemCallLength).subspan(suspects[0]) : Code();
   if (suspects != nullptr) sys(SYS_munmap, suspects, kMostSuspects * sizeof *suspects);
-  return is_found;
+  return {bytes, is_found};
 }
 
 struct Sites::Workspace {
@@ -50,12 +64,36 @@ Sites::Sites(Code code, const FileImage& file) : code_(code), complete_(code.siz
   if (count_ == 0) return;
   landings_ = work_->landings;
   mark_landings(file);
+  plan();
+  if (file.headers != nullptr) plan_for_any_landing(file);
+}
+
+void Sites::plan() {
   uint32_t free_from = 0;
   for (size_t index = 0; index < count_; ++index) {
     Site& site = work_->sites[index];
-    if (work_->listing.read(code, site.offset) == Listing::Verdict::kSystemCall)
+    if (work_->listing.read(code_, site.offset) == Listing::Verdict::kSystemCall)
       work_->listing.plan(site, free_from, landings_[index]);
     free_from = site.end();
+  }
+}
+
+// No program can know the layout of a shared libc, and Go's compiler computes no address in a function. A
+// static program's own code cannot be told from its libc's, except that it must name what it computes from.
+void Sites::plan_for_any_landing(const FileImage& file) {
+  const bool has_runtime = std::ranges::any_of(all(), is_runtimes);
+  if (has_runtime && (!file.headers->is_program() || file.headers->is_go())) return;
+  if (has_runtime) expose_named_functions(file);
+  for (size_t index = 0; index < count_; ++index) {
+    bool& is_exposed = landings_[index].is_exposed;
+    is_exposed = (is_exposed || !has_runtime) && !must_stay_as_it_is(work_->sites[index]);
+  }
+  plan();
+  for (size_t index = 0; index < count_; ++index) {
+    Site& site = work_->sites[index];
+    if (!landings_[index].is_exposed) continue;
+    site.is_exposed = 1;
+    site.number = Site::kAnyNumber;
   }
 }
 
@@ -80,7 +118,7 @@ void Sites::consider(uint32_t offset) {
   } else if (code_[offset] == 0xcd ? work_->listing.is_instruction_at(code_, offset)
                                    : work_->listing.read(code_, offset) != Listing::Verdict::kNotSystemCall) {
     work_->sites[count_++] = {
-        .offset = offset, .number = Site::kAnyNumber, .before = 0, .after = 0, .padding = 0};
+        .offset = offset, .number = Site::kAnyNumber, .before = 0, .after = 0, .padding = 0, .is_exposed = 0};
   }
 }
 

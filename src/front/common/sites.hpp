@@ -34,7 +34,9 @@ struct Site {
   uint8_t before;
   uint8_t after;
   // If not 0, the room holds only a short jump to this offset, where unused padding takes the long one.
-  uint32_t padding;
+  uint32_t padding : 31;
+  // Code anywhere may compute an address in it, which no search can foresee. So it must survive any landing.
+  uint32_t is_exposed : 1;
 
   // Whether a jump fits before the `syscall`, which can then stay where it is.
   [[nodiscard]] bool keeps_call() const { return before >= kJumpLength || padding != 0; }
@@ -97,6 +99,7 @@ struct Landings {
   Set all;
   Set functions;  // those that may be a function's first instruction, where tracers put their probes
   bool are_computed = false;  // so there may be any others
+  bool is_exposed = false;    // as in Site
   Function function;
 };
 
@@ -114,6 +117,12 @@ struct FileImage {
   [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
 
+// What may be a `syscall` among the constants that a linker has put in an executable segment.
+struct Suspects {
+  Code bytes;  // from the first to the last
+  bool is_any_called = false;
+};
+
 // The sites of one stretch of code, in order of address.
 class Sites {
  public:
@@ -129,8 +138,7 @@ class Sites {
   // Which of kFsBase and kGsBase the code has an instruction to set.
   [[nodiscard]] uint8_t bases_set() const { return bases_set_; }
 
-  // For constants that a linker has put in an executable segment.
-  static bool are_any_among(Code constants, Code code, const FileImage& file);
+  static Suspects among(Code constants, Code code, const FileImage& file);
 
  private:
   struct Workspace;
@@ -142,8 +150,11 @@ class Sites {
 
   void consider(uint32_t offset);
   bool is_instruction_at(uint32_t offset);
+  void plan();
+  void plan_for_any_landing(const FileImage& file);
   // landings.cpp has these. The last gives false for an offset outside the code.
   void mark_landings(const FileImage& file);
+  void expose_named_functions(const FileImage& file);
   void read_unwind_table(const FileImage& file);
   void read_symbols(const FileImage& file);
   void mark_boundary(uint64_t offset, uint32_t call);

@@ -10,6 +10,7 @@
 #include "front/entry/exec.hpp"
 #include "front/entry/reach.hpp"
 #include "front/entry/spare_stacks.hpp"
+#include "front/rewriter/fences.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
@@ -202,6 +203,8 @@ void stand_aside(bool filters_all_threads) {
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);
   guest::evict_other_threads(filters_all_threads);
+  remove_all_fences();
+  put_exposed_calls_back();
   guest::give_back_signals();
   guest::nearwire_wakes_may_be_owed = false;
   nearwire_stands_aside = true;

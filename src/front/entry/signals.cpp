@@ -9,7 +9,9 @@
 #include <csignal>
 #include <utility>
 
+#include "front/common/instruction.hpp"
 #include "front/entry/frame.hpp"
+#include "front/rewriter/fences.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "guest/process/unseen.hpp"
 #include "guest/sys/deadline.hpp"
@@ -51,7 +53,6 @@ void leave_stub(greg_t* registers) {
   if (address == nearwire_unseen_call) registers[REG_RIP] = word(nearwire_unseen_enter);
   const Stub* stub = Stub::for_address(address);
   if (stub == nullptr) return;
-  stub->keep_for_handler();
   const Stub::View view = stub->view_from(address, guest::pointer<const uint8_t>(registers[REG_RCX]));
   registers[REG_RIP] = word(view.shown);
   if (view.resume == nullptr) return;
@@ -59,8 +60,8 @@ void leave_stub(greg_t* registers) {
   registers[REG_RCX] = word(view.resume);
 }
 
-// The copy's `syscall` goes straight to the kernel.
-bool mend_stray_jump(greg_t& next) {
+// For a jump to fenced constants, or from a copy of a site. Their `syscall` goes straight to the kernel.
+bool mend_stray_jump(greg_t& next, const uint8_t* fetched) {
   Thread& thread = this_thread();
   if (thread.note.descriptor != guest::Note::kNone) return false;
   const guest::HoldingSignals holding(thread);
@@ -69,13 +70,28 @@ bool mend_stray_jump(greg_t& next) {
   thread.faults.state = guest::FaultSignals::kUnknown;
   const uint8_t* site = nullptr;
   guest::on_spare_stack(thread, [&] {
-    site = restore_copy_that_led_to(guest::pointer<const uint8_t>(next));
-    if (site != nullptr) meet_unsearchable_code();
+    if (pass_fence_at(fetched)) {
+      site = guest::pointer<const uint8_t>(next);
+    } else if (next == word(fetched)) {
+      site = restore_copy_that_led_to(fetched);
+      if (site != nullptr) meet_unsearchable_code();
+    }
   });
   guest::restore_fault_signals(thread);
   thread.faults = faults;
   if (site != nullptr) next = word(site);
   return site != nullptr;
+}
+
+bool mend_jump(const siginfo_t& info, greg_t& next) {
+  const auto* address = guest::pointer<const uint8_t>(next);
+  if (info.si_code != SI_KERNEL) {
+    const auto* fetched = static_cast<const uint8_t*>(info.si_addr);
+    return static_cast<size_t>(fetched - address) < kLongestInstruction && mend_stray_jump(next, fetched);
+  }
+  const uint8_t* moved = way_on_from_trap(address);
+  if (moved != nullptr) next = word(moved);
+  return moved != nullptr || (is_beside_gate(address) && mend_stray_jump(next, address));
 }
 
 }  // namespace
@@ -121,8 +137,7 @@ bool take_turned_back_call(ucontext_t& context) {
 
 bool mend_fault(const siginfo_t& info, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
-  if (registers[REG_RIP] != word(nearwire_stack_probe))
-    return registers[REG_RIP] == word(info.si_addr) && mend_stray_jump(registers[REG_RIP]);
+  if (registers[REG_RIP] != word(nearwire_stack_probe)) return mend_jump(info, registers[REG_RIP]);
   registers[REG_RCX] = word(this_thread().spare_stack);
   registers[REG_RIP] = word(nearwire_stack_switch);
   return true;

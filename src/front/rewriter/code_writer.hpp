@@ -31,6 +31,11 @@ class CodeWriter {
     return true;
   }
 
+  // Within one cache line, in code that other threads may be running.
+  void write_at_once(const void* address, int32_t value) const {
+    if (is_writable_) asm volatile("movl %1, (%0)" : : "r"(address), "r"(value) : "memory");
+  }
+
  private:
   bool protect(int protection) const {
     return sys(SYS_mprotect, pages_.data(), pages_.size(), protection) == 0;

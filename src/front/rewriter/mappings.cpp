@@ -9,13 +9,12 @@
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/rewriter/changed_pages.hpp"
+#include "front/rewriter/fences.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
 #include "guest/io_uring.hpp"
-#include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/lock.hpp"
 
@@ -146,27 +145,15 @@ bool prepare_to_run(uintptr_t begin, uintptr_t end) {
   return file_below <= begin;
 }
 
-// The calls of restored code go straight to the kernel, which must therefore have every socket's bytes.
-void restore_code_before_writes(Code pages) {
-  const guest::Thread& thread = this_thread();
-  if (thread.maps_for_generator || thread.in_vfork || !can_restore_code_around(pages) || !has_one_thread())
-    return;
-  bool is_whole = true;
-  guest::for_each_open_socket([&](guest::Socket& socket) {
-    is_whole &= socket.is(guest::State::kListening) ||
-                (socket.is(guest::State::kPinned) && !guest::knows_more_than_kernel(socket));
-  });
-  if (is_whole) restore_code_around(pages);
-}
-
 long protect(const guest::Call& call) {
   const auto begin = static_cast<uintptr_t>(call.arg[0]);
   const uintptr_t end = begin + call.arg[1];
   // Redirected pages differ from their file already, so the program's own changes would not show.
   if ((call.arg[2] & PROT_WRITE) != 0 && !redirected_pages_in(pages_at(call.arg[0], call.arg[1])).empty())
     meet_unsearchable_code();
-  if ((call.arg[2] & PROT_WRITE) != 0 && has_unsafe_generated_code())
-    restore_code_before_writes(pages_at(call.arg[0], call.arg[1]));
+  if ((call.arg[2] & PROT_WRITE) != 0 && !this_thread().maps_for_generator)
+    add_gates_around(pages_at(call.arg[0], call.arg[1]));
+  remove_fences_in(pages_at(call.arg[0], call.arg[1]));
   if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0 ||
       this_thread().maps_for_generator)
     return kPass;

@@ -9,6 +9,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
 #include "front/entry/children.hpp"
+#include "front/rewriter/fences.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/generators.hpp"
 #include "front/rewriter/stubs.hpp"
@@ -65,7 +66,8 @@ uint32_t traits_of(const Sites& sites) {
 
 // Older linkers put constants on both sides of the code. Some libraries have hundreds of megabytes of them,
 // and a start with no saved list waits for all of those.
-uint32_t traits_of_constants(const FileImage& file) {
+Findings search_constants(const FileImage& file, FileRange mapped) {
+  Findings findings;
   for (const Elf64_Phdr& segment : file.segments()) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0 || segment.p_offset > file.bytes.size())
       continue;
@@ -73,22 +75,38 @@ uint32_t traits_of_constants(const FileImage& file) {
     const Code all = rest.first(std::min(segment.p_filesz, rest.size()));
     const FileRange code = file.headers->code_in({segment.p_offset, all.size()});
     const size_t before = code.offset - segment.p_offset;
-    for (const Code constants : {all.first(before), all.subspan(before + code.size)}) {
-      if (Sites::are_any_among(constants, all.subspan(before, code.size), file))
-        return kHasCallAmongConstants;
+    const Code sides[] = {all.first(before), all.subspan(before + code.size)};
+    for (size_t side = 0; side < std::size(sides); ++side) {
+      const Suspects suspects = Sites::among(sides[side], all.subspan(before, code.size), file);
+      if (suspects.is_any_called) return {kHasCallAmongConstants, {}};
+      if (suspects.bytes.empty()) continue;
+      const uint64_t begin = suspects.bytes.data() - file.bytes.data();
+      const uint64_t end = begin + suspects.bytes.size();
+      // No fence can part them from code on the same page.
+      if (page_down(begin) < code.offset + code.size && code.offset < page_up(end))
+        return {kHasCallAmongConstants, {}};
+      if (begin >= mapped.offset && end - mapped.offset <= std::min<uint64_t>(mapped.size, UINT32_MAX))
+        findings.suspects[side] = {static_cast<uint32_t>(begin - mapped.offset),
+                                   static_cast<uint32_t>(end - mapped.offset)};
     }
   }
-  return 0;
+  return findings;
 }
 
 // Go's profiler takes the first code in /proc/PID/maps for the program, so its stubs go above it.
-Coverage redirect_found(Code code, std::span<const Site> sites, int protection, uint32_t traits) {
+Coverage redirect_found(const MappedCode& mapped, Code code, std::span<const Site> sites,
+                        const Findings& findings) {
+  const uint32_t traits = findings.traits;
   if ((traits & kSetsThreadRegister) != 0) return Coverage::kNone;
   note_generator(traits, code);
   const bool is_go = (traits & kIsGo) != 0;
   if (is_go) expect_tiny_stacks();
-  const bool has_all =
-      redirect_sites(code, sites, protection, is_go) && (traits & kHasCallAmongConstants) == 0;
+  bool has_all =
+      redirect_sites(code, sites, mapped.protection, is_go) && (traits & kHasCallAmongConstants) == 0;
+  for (const auto [begin, end] : findings.suspects) {
+    if (begin < end && end <= mapped.range.size)
+      has_all = has_all && fence(mapped.bytes().first(end).subspan(begin), mapped.protection);
+  }
   return has_all ? Coverage::kAll : Coverage::kPart;
 }
 
@@ -97,8 +115,8 @@ bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {
 }
 
 [[gnu::noinline]] void save_list(CodeIdentity identity, const uint8_t* mapping, Code code, const Sites& sites,
-                                 uint32_t traits) {
-  if (SiteList list; list.fill(identity, mapping, code, sites.all(), traits)) list.save();
+                                 const Findings& findings) {
+  if (SiteList list; list.fill(identity, mapping, code, sites.all(), findings)) list.save();
 }
 
 }  // namespace
@@ -121,7 +139,7 @@ void settle_for(Coverage coverage) {
                                                                  const MappedCode& mapped) {
   SiteList list;
   if (!may_have_list(identity, mapped) || !list.load(identity) || !list.fits(mapped.bytes())) return {};
-  return redirect_found(list.code_in(mapped.bytes()), list.sites(), mapped.protection, list.traits());
+  return redirect_found(mapped, list.code_in(mapped.bytes()), list.sites(), list.findings());
 }
 
 Coverage redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
@@ -135,17 +153,17 @@ Coverage redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
   const KeptVectors kept;
   const Code clean = copy.image().bytes.subspan(range.offset, range.size);
   const Sites sites(clean, copy.image());
-  const uint32_t traits = traits_of(sites) | generator_traits_of(copy.image()) |
-                          traits_of_constants(copy.image()) | (file.is_go() ? kIsGo : 0U);
+  Findings findings = search_constants(copy.image(), mapped.range);
+  findings.traits |= traits_of(sites) | generator_traits_of(copy.image()) | (file.is_go() ? kIsGo : 0U);
   // Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
   const auto is_unchanged = [&](const Site& site) {
     return std::ranges::equal(site.bytes_in(code), site.bytes_in(clean));
   };
   if (!sites.complete() || !std::ranges::all_of(sites.all(), is_unchanged))
-    return (traits & kSetsThreadRegister) != 0 ? Coverage::kNone : Coverage::kPart;
+    return (findings.traits & kSetsThreadRegister) != 0 ? Coverage::kNone : Coverage::kPart;
   if (const CodeIdentity identity = identity_of(file, mapped.range); may_have_list(identity, mapped))
-    save_list(identity, mapped.address, code, sites, traits);
-  return redirect_found(code, sites.all(), mapped.protection, traits);
+    save_list(identity, mapped.address, code, sites, findings);
+  return redirect_found(mapped, code, sites.all(), findings);
 }
 
 Coverage redirect(const ElfFile& file, const MappedCode& mapped) {

@@ -19,7 +19,13 @@ using Flow = Instruction::Flow;
 constexpr int kResumeLength = 5;
 constexpr int kKeyCheckLength = 9;
 constexpr int kLongBranchLength = 6;
-constexpr uint8_t kTrap = 0xcc;
+constexpr uintptr_t kLowest = 64UL << 10;  // of the addresses that may be mapped
+
+// `hlt`, and the other instructions that only the kernel may run. Each gives SIGSEGV by its first byte. As
+// the highest byte of a distance, the last four lead upwards and the others downwards.
+constexpr uint8_t kTraps[] = {0xf4, 0xfa, 0xfb, 0xec, 0xed, 0xee, 0xef, 0xe4,
+                              0xe5, 0xe6, 0xe7, 0x6c, 0x6d, 0x6e, 0x6f};
+constexpr size_t kUpwardTraps = 4;
 
 // The stubs for one stretch of code follow this, in the order of their sites. The memory is never unmapped,
 // since a signal handler on any thread may be looking at it.
@@ -27,9 +33,9 @@ struct alignas(64) Arena {
   EntryAddresses entries;
   const Arena* older;
   size_t capacity;
-  size_t count;     // 0 once the code is gone
-  Code pages;       // from the first site to the last
-  bool is_runtime;  // the guest follows threads and signals by its calls
+  size_t count;  // 0 once the code is gone
+  Code pages;    // from the first site to the last
+  bool has_gates;
 
   [[nodiscard]] std::span<const Stub> stubs() const {
     return {reinterpret_cast<const Stub*>(this + 1), count};
@@ -37,7 +43,6 @@ struct alignas(64) Arena {
 };
 
 guest::Atomic<const Arena*> newest_arena;
-guest::Atomic<bool> handler_needs_jumps;  // see Stub::keep_for_handler
 
 size_t size_of_arena(size_t stubs) {
   return page_up(sizeof(Arena) + stubs * sizeof(Stub));
@@ -121,7 +126,6 @@ bool is_near(const void* address, Code code) {
 // the heap or the stack grows into the space above.
 const Arena* allocate_near(Code code, size_t size, bool prefers_above) {
   constexpr uintptr_t kReach = 512UL << 20;
-  constexpr uintptr_t kLowest = 64UL << 10;
   const uintptr_t start = page_down(reinterpret_cast<uintptr_t>(code.data()));
   for (uintptr_t gap = kReach; gap > kReach / 2 && gap < start && !prefers_above; gap -= kReach / 16) {
     if (const Arena* arena = allocate_at(start - gap, size)) return arena;
@@ -159,7 +163,7 @@ Code pages_of(std::span<const Stub> stubs) {
   const Stub& last = stubs.back();
   const uintptr_t begin = page_down(reinterpret_cast<uintptr_t>(stubs.front().site));
   const uintptr_t end = page_up(
-      reinterpret_cast<uintptr_t>(std::max(last.return_address + last.after, last.jump + kJumpLength)));
+      reinterpret_cast<uintptr_t>(std::max(last.return_address + last.after, last.jump() + kJumpLength)));
   return {guest::pointer<const uint8_t>(guest::word(begin)), end - begin};
 }
 
@@ -167,14 +171,14 @@ Code pages_of(std::span<const Stub> stubs) {
 // that the program has made unreadable for a while can still be read as a debugger would.
 bool has_jump(const Stub& stub) {
   int32_t distance = 0;
-  if (!guest::copy_from_outside(&distance, stub.jump + 1, sizeof distance)) {
+  if (!guest::copy_from_outside(&distance, stub.jump() + 1, sizeof distance)) {
     const Code pages = pages_of({&stub, 1});
     if (sys(SYS_msync, pages.data(), pages.size(), MS_ASYNC) == -ENOMEM) return false;  // not mapped
     const OpenFile memory("/proc/self/mem");
     if (memory.descriptor() < 0) return true;
-    sys(SYS_pread64, memory.descriptor(), &distance, sizeof distance, stub.jump + 1);
+    sys(SYS_pread64, memory.descriptor(), &distance, sizeof distance, stub.jump() + 1);
   }
-  return stub.jump + kJumpLength + distance == stub.code + stub.start;
+  return distance == stub.distance || stub.jump() + kJumpLength + distance == stub.code + stub.start;
 }
 
 // A library that has been unloaded leaves its addresses to other memory.
@@ -215,13 +219,77 @@ bool sets_constant(const Instruction& instruction) {
   return instruction.effect == Instruction::Effect::kConstant;
 }
 
+Code pages_around(const uint8_t* address, size_t size) {
+  const auto first = reinterpret_cast<uintptr_t>(address);
+  return {address - first % kPage, page_up(first + size) - page_down(first)};
+}
+
+void remove_gate(const uint8_t* gate) {
+  sys(SYS_munmap, pages_around(gate, 1).data(), kPage);
+}
+
+// False if its page is taken.
+bool make_gate(const uint8_t* gate, const uint8_t* start) {
+  uint8_t jump[kJumpLength];
+  Assembler assembler(jump, gate);
+  assembler.relative({0xe9}, start);
+  const Code page = pages_around(gate, kJumpLength);
+  if (!assembler.reaches() || page.size() != kPage || guest::word(gate) < guest::word(kLowest) ||
+      allocate_at(guest::word(page.data()), kPage) == nullptr)
+    return false;
+  uint8_t traps[256];
+  std::ranges::fill(traps, kTraps[0]);
+  bool is_made = true;
+  {
+    const CodeWriter writer(page, PROT_READ | PROT_EXEC);
+    for (size_t at = 0; at < kPage; at += sizeof traps)
+      is_made &= writer.write(&page[at], traps, sizeof traps);
+    is_made &= writer.write(gate, jump, kJumpLength);
+  }
+  if (!is_made) remove_gate(gate);
+  return is_made;
+}
+
+bool has_instruction_at(const uint8_t* from, const uint8_t* address, const uint8_t* end) {
+  while (from < address) from += std::max<int>(decode(from, end).length, 1);
+  return from == address;
+}
+
+// Gives a gate to a stub that is to begin at `start`. The distances come in turn, since a copy's stub is
+// known by its distance. Gates go below the code if they can, since the heap or the stack grows into the
+// space above.
+void add_gate_with_traps(Stub& stub, const uint8_t* start) {
+  constexpr long kLowCode = 512L << 20;
+  constexpr size_t kKinds = std::size(kTraps);
+  constexpr int kTries = 1024;
+  static size_t turn;
+  const bool is_low = guest::word(stub.site) < kLowCode;
+  const bool may_be_near =
+      is_low && (stub.to_jump != 0 || !has_instruction_at(stub.site, stub.site + kJumpLength - 1,
+                                                          stub.return_address + stub.after));
+  const std::span highest =
+      is_low ? std::span(kTraps).last(kUpwardTraps) : std::span(kTraps).first(kKinds - kUpwardTraps);
+  for (int tries = 0; tries < kTries; ++tries) {
+    const size_t next = turn++;
+    const uint8_t bytes[] = {
+        kTraps[next / kKinds / kKinds % kKinds], kTraps[next / kKinds % kKinds], kTraps[next % kKinds],
+        may_be_near && tries < kTries / 2 ? uint8_t{0xff} : highest[next / kKinds % highest.size()]};
+    const auto distance = value_at<int32_t>(bytes, 0);
+    if (!make_gate(stub.jump() + kJumpLength + distance, start)) continue;
+    stub.distance = distance;
+    return;
+  }
+}
+
 // Builds in `stub` what is to lie at `place`. False if it cannot work there.
 bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, const Site& site) {
   const uint8_t* call = &code[site.offset];
   const uint8_t* after = call + kSystemCallLength;
   const uint8_t* own_call = place->code + Stub::kCall;
   const int moved = length_when_moved(call - site.before, call);
-  const bool has_key = !site.keeps_call() || !all_instructions(call - site.before, call, sets_constant);
+  const bool stays = site.keeps_call() && site.is_exposed == 0;
+  const uint8_t* jump = site.padding != 0 ? &code[site.padding] : call - site.before;
+  const bool has_key = !stays || !all_instructions(call - site.before, call, sets_constant);
   const int start = Stub::kEnter - moved - (has_key ? kKeyCheckLength : 0);
   if (start < kResumeLength || Stub::kCall + kSystemCallLength + site.after + kJumpLength > Stub::kWatch)
     return false;
@@ -229,17 +297,18 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
           .start = static_cast<uint8_t>(start),
           .moved = static_cast<uint8_t>(moved),
           .after = site.after,
-          .call = site.keeps_call() ? call : own_call,
+          .call = stays ? call : own_call,
           .return_address = after,
           .site = call - site.before,
-          .jump = site.padding != 0 ? &code[site.padding] : call - site.before,
+          .to_jump = static_cast<int32_t>(jump - (call - site.before)),
+          .distance = static_cast<int32_t>(place->code + start - (jump + kJumpLength)),
           .key = has_key ? ~reinterpret_cast<uint64_t>(place) : 0};
   const auto go_to = [&](Assembler& assembler, Entry entry) {
     assembler.relative({0x48, 0x8d, 0x0d}, stub.call);
     const auto& address = arena.entries[static_cast<size_t>(entry)];
     if (const auto* target = reinterpret_cast<const void*>(address); is_near(target, place->code)) {
       assembler.relative({0xe9}, target);
-      assembler.bytes({kTrap});
+      assembler.bytes({kTraps[0]});
     } else {
       assembler.relative({0xff, 0x25}, &address);
     }
@@ -257,6 +326,7 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
   Assembler watch(stub.code + Stub::kWatch, place->code + Stub::kWatch);
   watch.bytes({0x0f, 0x05});
   go_to(watch, Entry::kAfterChild);
+  if (body.reaches() && site.is_exposed != 0) add_gate_with_traps(stub, place->code + start);
   return body.reaches();
 }
 
@@ -265,22 +335,30 @@ bool keeps_call(const Stub& stub) {
 }
 
 // Returns its size. The rest of the room traps, in case a jump that could not be seen lands there.
-size_t assemble_room(const Stub& stub, uint8_t* into) {
+size_t assemble_room(const Stub& stub, const uint8_t* target, uint8_t* into) {
   const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
-  std::fill_n(into, size, kTrap);
-  if (Assembler room(into, stub.site); stub.jump == stub.site) {
-    room.relative({0xe9}, stub.code + stub.start);
+  std::fill_n(into, size, kTraps[0]);
+  if (Assembler room(into, stub.site); stub.to_jump == 0) {
+    room.relative({0xe9}, target);
   } else {
-    room.bytes({0xeb, static_cast<uint8_t>(stub.jump - stub.site - kShortJumpLength)});
+    room.bytes({0xeb, static_cast<uint8_t>(stub.to_jump - kShortJumpLength)});
   }
   return size;
 }
 
 bool write_jump(CodeWriter& writer, const Stub& stub) {
   uint8_t bytes[Stub::kWatch];
-  Assembler(bytes, stub.jump).relative({0xe9}, stub.code + stub.start);
-  if (stub.jump != stub.site && !writer.write(stub.jump, bytes, kJumpLength)) return false;
-  return writer.write(stub.site, bytes, assemble_room(stub, bytes));
+  Assembler(bytes, stub.jump()).relative({0xe9}, stub.target());
+  if (stub.to_jump != 0 && !writer.write(stub.jump(), bytes, kJumpLength)) return false;
+  return writer.write(stub.site, bytes, assemble_room(stub, stub.target(), bytes));
+}
+
+// The program may have given the pages any protection, which a debugger's way leaves alone.
+bool write_in_programs_code(const uint8_t* address, const uint8_t* bytes, size_t size) {
+  const OpenFile memory(sys(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC));
+  return sys(SYS_pwrite64, memory.descriptor(), bytes, size, address) == guest::word(size) ||
+         guest::copy_from_outside(const_cast<uint8_t*>(address), bytes, size) ||
+         CodeWriter(pages_around(address, size), PROT_READ | PROT_EXEC).write(address, bytes, size);
 }
 
 // Undoes `assemble`. Returns the size of the room and the `syscall`.
@@ -295,8 +373,8 @@ size_t assemble_original(const Stub& stub, uint8_t* into) {
   return size + stub.after;
 }
 
-// Another thread may have restored the copy already.
-bool restore_copy(const Stub& stub, long shift) {
+// For a copy that was made while the jump led to `target`. Another thread may have restored it already.
+bool restore_copy(const Stub& stub, const uint8_t* target, long shift) {
   uint8_t original[Stub::kWatch];
   uint8_t jump[kJumpLength];
   uint8_t found[Stub::kWatch];
@@ -304,43 +382,84 @@ bool restore_copy(const Stub& stub, long shift) {
     return guest::copy_from_outside(found, address + shift, size) && std::equal(found, found + size, bytes);
   };
   const long size = guest::word(assemble_original(stub, original));
-  Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);
-  if (!has(stub.jump, jump, kJumpLength)) return has(stub.site, original, size);
+  Assembler(jump, stub.jump()).relative({0xe9}, target);
+  if (!has(stub.jump(), jump, kJumpLength)) return has(stub.site, original, size);
   // The copy may end at a `ret` in the room, and other bytes may follow it.
   uint8_t room[Stub::kWatch];
-  long copied = static_cast<long>(assemble_room(stub, room));
+  long copied = static_cast<long>(assemble_room(stub, target, room));
   while (copied > 0 && !has(stub.site, room, copied)) --copied;
-  auto* const copy = const_cast<uint8_t*>(stub.site + shift);
-  if (copied == 0 || guest::copy_from_outside(copy, original, copied)) return copied != 0;
-  const uintptr_t first = page_down(reinterpret_cast<uintptr_t>(copy));
-  const Code pages{guest::pointer<const uint8_t>(guest::word(first)),
-                   page_up(guest::word(copy + copied)) - first};
-  return CodeWriter(pages, PROT_READ | PROT_EXEC).write(copy, original, copied);
+  return copied != 0 && write_in_programs_code(stub.site + shift, original, copied);
 }
 
 bool overlap(Code first, Code second) {
   return first.data() < second.data() + second.size() && second.data() < first.data() + first.size();
 }
 
-bool can_restore_around(const Arena& arena, Code pages) {
-  const size_t reach = size_of_arena(arena.capacity);
-  return !arena.is_runtime && arena.count != 0 &&
-         overlap({arena.pages.data() - reach, arena.pages.size() + 2 * reach}, pages) && is_in_use(arena);
+// Only one byte of the distance changes, so a thread that is running the jump goes one way or the other.
+void add_gate_to_running(const Stub& stub, const CodeWriter& writer_of_arena) {
+  constexpr int kValues = 256;
+  static unsigned turn;
+  for (int tries = 0; tries < 2 * kValues; ++tries) {
+    const unsigned next = turn++;
+    const unsigned place = 2 + next / kValues % 2;
+    uint8_t bytes[sizeof stub.distance];
+    __builtin_memcpy(bytes, &stub.distance, sizeof bytes);
+    bytes[place] -= next % kValues;
+    const auto distance = value_at<int32_t>(bytes, 0);
+    if (!make_gate(stub.jump() + kJumpLength + distance, stub.code + stub.start)) continue;
+    if (writer_of_arena.write(&stub.distance, &distance, sizeof distance))
+      write_in_programs_code(stub.jump() + 1 + place, &bytes[place], 1);
+    return;
+  }
 }
 
-// False also if it holds another's patch by now.
-bool can_rewrite_room(const Stub& stub, int memory) {
-  uint8_t room[Stub::kWatch];
-  uint8_t found[Stub::kWatch] = {};
-  const long size = guest::word(assemble_room(stub, room));
-  return sys(SYS_pread64, memory, found, size, stub.site) == size && std::equal(room, room + size, found) &&
-         sys(SYS_pwrite64, memory, room, size, stub.site) == size;
+// With ArenasLocked.
+void add_gates(const Arena& arena) {
+  const auto lacks_gate = [](const Stub& stub) { return !stub.has_gate() && has_jump(stub); };
+  if (std::ranges::none_of(arena.stubs(), lacks_gate)) return;
+  const CodeWriter writer({reinterpret_cast<const uint8_t*>(&arena), size_of_arena(arena.count)},
+                          PROT_READ | PROT_EXEC);
+  if (const bool has_gates = true; !writer.write(&arena.has_gates, &has_gates, sizeof has_gates)) return;
+  for (const Stub& stub : arena.stubs()) {
+    if (lacks_gate(stub)) add_gate_to_running(stub, writer);
+  }
 }
 
+// With ArenasLocked, once its code is gone.
 void retire(const Arena& arena) {
+  const std::span stubs = arena.stubs();
   const size_t none = 0;
-  CodeWriter({reinterpret_cast<const uint8_t*>(&arena), kPage}, PROT_READ | PROT_EXEC)
-      .write(&arena.count, &none, sizeof none);
+  if (!CodeWriter({reinterpret_cast<const uint8_t*>(&arena), kPage}, PROT_READ | PROT_EXEC)
+           .write(&arena.count, &none, sizeof none))
+    return;
+  for (const Stub& stub : stubs) {
+    if (stub.has_gate()) remove_gate(stub.target());
+  }
+}
+
+// The first stub with a gate that passes the test, or null.
+template <typename Test>
+const Stub* find_gated(Test test) {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    if (!arena->has_gates) continue;
+    for (const Stub& stub : arena->stubs()) {
+      if (stub.has_gate() && test(stub)) return &stub;
+    }
+  }
+  return nullptr;
+}
+
+// The `syscall` appears with its first byte, and the stub turns to it by one store.
+void put_call_back(const Stub& stub) {
+  constexpr uint8_t kCall[] = {0x0f, 0x05};
+  constexpr int kLeaLength = 7;
+  const uint8_t* call = stub.return_address - kSystemCallLength;
+  if (keeps_call(stub) || (stub.to_jump == 0 && call - stub.site < kJumpLength) || !has_jump(stub) ||
+      !write_in_programs_code(call + 1, kCall + 1, 1) || !write_in_programs_code(call, kCall, 1))
+    return;
+  const uint8_t* after_lea = stub.code + Stub::kEnter + kLeaLength;
+  CodeWriter(pages_around(stub.code, sizeof stub), PROT_READ | PROT_EXEC)
+      .write_at_once(after_lea - sizeof(int32_t), static_cast<int32_t>(call - after_lea));
 }
 
 }  // namespace
@@ -353,16 +472,10 @@ const Stub* Stub::for_address(const uint8_t* address) {
     if (index < stubs.size()) return &stubs[index];
     if (!overlap(arena->pages, {address, 1})) continue;
     const auto next = std::ranges::upper_bound(stubs, address, {}, &Stub::return_address);
-    if (next != stubs.end() && next->call == address) return &*next;
-    if (next != stubs.begin() && next[-1].jump == address) return &next[-1];
+    if (next != stubs.end() && next->return_address - kSystemCallLength == address) return &*next;
+    if (next != stubs.begin() && next[-1].jump() == address) return &next[-1];
   }
-  return nullptr;
-}
-
-void Stub::keep_for_handler() const {
-  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
-    if (!arena->is_runtime && overlap(arena->pages, {site, 1})) handler_needs_jumps.store(true);
-  }
+  return find_gated([=](const Stub& stub) { return stub.target() == address; });
 }
 
 // A call that has yet to be made goes through the guest again, since the handler may change what it names.
@@ -370,9 +483,11 @@ Stub::View Stub::view_from(const uint8_t* address, const uint8_t* rcx) const {
   const uint8_t* enter = code + kEnter;
   const uint8_t* first_moved = enter - moved;
   const uint8_t* after_call = code + kCall + kSystemCallLength;
-  if (address == call || (address >= enter && address < code + kCall))
+  if (address == call || (address != site && address == return_address - kSystemCallLength) ||
+      (address >= enter && address < code + kCall))
     return {site, key != 0 ? enter : nullptr};
-  if (address == jump || (key == 0 && address < enter)) return {site, nullptr};
+  if (address == jump() || (has_gate() && address == target()) || (key == 0 && address < enter))
+    return {site, nullptr};
   if (address < code + kResumeLength) return {site, rcx};
   if (address < enter) {
     if (all_instructions(first_moved, address, changes_only_flags)) return {site, nullptr};
@@ -392,13 +507,12 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
   const Arena* spare = find_spare_arena(code, wanted);
   const Arena* arena = spare != nullptr ? spare : allocate_near(code, size_of_arena(wanted), stubs_above);
   if (arena == nullptr) return false;
+  if (spare != nullptr && spare->has_gates) retire(*spare);
   bool all = true;
   Arena header =
       spare != nullptr ? *spare : Arena{kEntryAddresses, newest_arena.load(), wanted, 0, {}, false};
   header.count = 0;
-  header.is_runtime = std::ranges::any_of(sites, [](const Site& site) {
-    return site.number == SYS_arch_prctl || site.number == SYS_rt_sigaction || creates_child(site.number);
-  });
+  header.has_gates = std::ranges::any_of(sites, [](const Site& site) { return site.is_exposed != 0; });
   {
     CodeWriter writer({reinterpret_cast<const uint8_t*>(arena), size_of_arena(wanted)},
                       PROT_READ | PROT_EXEC);
@@ -439,36 +553,47 @@ const uint8_t* new_place_of(const uint8_t* address) {
   return nullptr;
 }
 
+const uint8_t* way_on_from_trap(const uint8_t* address) {
+  const auto holds = [=](const Stub& stub) {
+    return stub.site < address && address < stub.return_address + stub.after;
+  };
+  return find_gated(holds) != nullptr && std::ranges::count(kTraps, *address) != 0 ? new_place_of(address)
+                                                                                   : nullptr;
+}
+
+bool is_beside_gate(const uint8_t* address) {
+  return find_gated([=](const Stub& stub) {
+           return overlap(pages_around(stub.target(), 1), {address, 1});
+         }) != nullptr;
+}
+
 const uint8_t* restore_copy_that_led_to(const uint8_t* address) {
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
     for (const Stub& stub : arena->stubs()) {
-      const long shift = address - (stub.code + stub.start);
-      if (restore_copy(stub, shift)) return stub.site + shift;
+      const uint8_t* start = stub.code + stub.start;
+      if (restore_copy(stub, start, address - start)) return stub.site + (address - start);
+      if (stub.has_gate() && restore_copy(stub, stub.target(), address - stub.target()))
+        return stub.site + (address - stub.target());
     }
   }
   return nullptr;
 }
 
-bool can_restore_code_around(Code pages) {
-  if (handler_needs_jumps.load()) return false;
-  const Arena* arena = newest_arena.load();
-  while (arena != nullptr && !can_restore_around(*arena, pages)) arena = arena->older;
-  return arena != nullptr;
+void add_gates_around(Code pages) {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    const size_t reach = arena->count * sizeof(Stub);
+    if (reach == 0 || !overlap({arena->pages.data() - reach, arena->pages.size() + 2 * reach}, pages))
+      continue;
+    const ArenasLocked locked;
+    if (is_in_use(*arena)) add_gates(*arena);
+  }
 }
 
-// It writes as a debugger does, since the program may have given the pages any protection. A jump in padding
-// may stay, since nothing leads to it.
-void restore_code_around(Code pages) {
-  const OpenFile memory(sys(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDWR | O_CLOEXEC));
-  const auto can_restore = [&](const Stub& stub) { return can_rewrite_room(stub, memory.descriptor()); };
-  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
-    if (!can_restore_around(*arena, pages) || !std::ranges::all_of(arena->stubs(), can_restore)) continue;
-    for (const Stub& stub : arena->stubs()) {
-      uint8_t original[Stub::kWatch];
-      sys(SYS_pwrite64, memory.descriptor(), original, assemble_original(stub, original), stub.site);
-    }
-    retire(*arena);
-  }
+void put_exposed_calls_back() {
+  find_gated([](const Stub& stub) {
+    put_call_back(stub);
+    return false;
+  });
 }
 
 Code redirected_pages_in(Code pages) {

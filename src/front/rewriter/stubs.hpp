@@ -17,6 +17,11 @@
 //
 // Nearly always the `syscall` itself stays. A call that is not the guest's business is then made there, where
 // debuggers and profilers expect to find it.
+//
+// A site may reach its stub through a gate, which is a jump on a page of traps. The jump in a copy of the
+// site then faults, however little the copy has moved. The gate of an exposed site lies so that each byte of
+// the distance to it is a trap too. Its `syscall` moves, so whatever lands in its room faults, and is sent
+// on.
 #pragma once
 
 #include <array>
@@ -70,19 +75,21 @@ struct Stub {
   const uint8_t* call;            // the `syscall` that makes the call as the program would have
   const uint8_t* return_address;  // just past the original `syscall`
   const uint8_t* site;            // the start of the room
-  const uint8_t* jump;  // the one that leads here: at `site`, or in padding to which a short one leads
+  int32_t to_jump;                // from there to the long jump, if a short one leads to that in padding
+  int32_t distance;               // of the long jump
   // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
   // `syscall`, where both registers are free, can be shown to be at `site`, and still resume. A stub whose
   // instructions can simply be made again has no key, and starts with them.
   uint64_t key;
 
-  // The stub that holds `address`, or whose original `syscall` or jump in padding is there. Otherwise null.
+  // The stub that holds `address`, or whose original `syscall`, gate or jump in padding is there. Otherwise
+  // null.
   static const Stub* for_address(const uint8_t* address);
 
+  [[nodiscard]] const uint8_t* jump() const { return site + to_jump; }
+  [[nodiscard]] const uint8_t* target() const { return jump() + kJumpLength + distance; }
+  [[nodiscard]] bool has_gate() const { return target() != code + start; }
   [[nodiscard]] View view_from(const uint8_t* address, const uint8_t* rcx) const;
-  // A handler that has been shown a view goes on through the jump, at any later time. So no code is restored
-  // after this, unless the stub is of a kind that never would be.
-  void keep_for_handler() const;
 };
 
 // Redirects these sites of `code`, which is privately mapped with `protection`. No other thread may be
@@ -92,15 +99,22 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
 // Where an instruction now is that the middle of a jump or a trap has replaced. Null for any other address.
 const uint8_t* new_place_of(const uint8_t* address);
 
+// The same, for a thread that has faulted at `address`. Null unless that is a trap in an exposed site.
+const uint8_t* way_on_from_trap(const uint8_t* address);
+// Whether it is one of the traps around a gate.
+bool is_beside_gate(const uint8_t* address);
+
 // A copy of a redirected site has a jump that is off by as much as the copy has moved. If one has led to
 // `address`, this gives the copy its first instructions back, and returns where they begin. Otherwise null.
 const uint8_t* restore_copy_that_led_to(const uint8_t* address);
 
 // A copy that the program makes in these pages of a site nearby would miss its stub by so little that it
-// hit another, with no fault. The second gives such code its own instructions back, unless it is a libc's or
-// a linker's, and the first tells whether there is any. No other thread may be running it.
-bool can_restore_code_around(Code pages);
-void restore_code_around(Code pages);
+// hit another, with no fault. So those sites get gates. Other threads may be running them.
+void add_gates_around(Code pages);
+
+// As the guest stands aside, exposed sites make their calls in their old places again, if the jump has
+// left those. A seccomp filter may ask for that.
+void put_exposed_calls_back();
 
 // The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
 Code redirected_pages_in(Code pages);

@@ -10,13 +10,20 @@
 # shellcheck source=tests/support/scenarios/tail.sh
 . "$(dirname "$0")/scenarios/tail.sh"
 
+# The library passes for a libc by its `rt_sigaction`. Any other file's `syscall` would move, and need no backstop.
+cat >take.s <<'END'
+  .globl take; .type take, @function
+take: mov %rdx, %rdx; mov $0, %eax; syscall; ret
+  nop; mov $13, %eax; syscall; ret
+  .section .note.GNU-stack
+END
 cat >client.c <<'END'
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <linux/perf_event.h>
 #include <sys/syscall.h>
 #include "tail.h"
-extern char __executable_start[];
 ssize_t take(int, void *, size_t);
-asm(".text; take: mov %rdx, %rdx; mov $0, %eax; syscall; ret");
 int counter;
 ssize_t take_and_count(int s, void *bytes, size_t size) {
   long got = take(s, bytes, size), hits = 0;
@@ -25,15 +32,17 @@ ssize_t take_and_count(int s, void *bytes, size_t size) {
 }
 int main(int count, char **arguments) {
   int s = warm_connection();
-  struct perf_event_attr event = {.size = sizeof event, .config1 = (long)arguments[0]};
-  event.config2 = (char *)take - __executable_start + atoi(arguments[1]);
+  Dl_info library;
+  dladdr(take, &library);
+  struct perf_event_attr event = {.size = sizeof event, .config1 = (long)library.dli_fname};
+  event.config2 = (char *)take - (char *)library.dli_fbase + atoi(arguments[1]);
   if (fscanf(fopen("/sys/bus/event_source/devices/uprobe/type", "r"), "%u", &event.type) != 1) return 2;
   counter = syscall(SYS_perf_event_open, &event, 0, -1, -1, 0);
   if (counter < 0) return 2;
   read_tail_and_exit(s, take_and_count);
 }
 END
-gcc -w client.c -o client || exit 2
+gcc -shared take.s -o take.so && gcc -w client.c "$work/take.so" -o client || exit 2
 compare_tails "$work/client" $((control ? 0 : 3))
 need_call_turned_back
 exit $result

@@ -134,8 +134,10 @@ def trial(plain, command, trigger, seconds):
     return said + (f" (exit status {client.returncode})" if client.returncode else "")
 
 
-def run(source, is_right, suffix=".c", interpreter=(), seconds=25, flags=()):
-    def case():
+def run(source, is_right, suffix=".c", interpreter=(), seconds=25, flags=(), ways=()):
+    """Each of `ways` is one more flag, with which the client is built and tried once."""
+
+    def shows(*way):
         with tempfile.TemporaryDirectory() as work:
             path = f"{work}/Client{suffix}"
             with open(path, "w") as file:
@@ -143,10 +145,10 @@ def run(source, is_right, suffix=".c", interpreter=(), seconds=25, flags=()):
             command = [*interpreter, path]
             if suffix == ".c":
                 command = [f"{work}/client"]
-                subprocess.run([COMPILER, "-O1", "-w", "-pthread", "-Wl,-z,now", path, "-o", command[0], *flags], check=True)
+                subprocess.run([COMPILER, "-O1", "-w", "-pthread", "-Wl,-z,now", path, "-o", command[0], *flags, *way], check=True)
             expected, came = (trial(plain, command, not CONTROL, seconds) for plain in (1, 0))
         print(f"expected (plain TCP): {expected}\ncame (Nearwire):      {came}")
         need(is_right(expected), "plain TCP is not right")
         return not is_right(came)
 
-    conclude_in_lab(case, 2, 2)
+    conclude_in_lab(lambda: any(map(shows, ways)) if ways else shows(), 2, 2)

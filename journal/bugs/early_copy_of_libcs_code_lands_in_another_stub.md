@@ -1,0 +1,20 @@
+# An early copy of a libc's code lands in another stub
+
+This bug is open.
+
+**Found by.** A model, as what is left of [a fix](copied_code_beside_threads_lands_in_another_stub.md).
+
+**Cause.** A libc's sites get gates when pages near them become writable. A routine that was read before that has the old jump, which leads among the stubs.
+
+**Attempt.** We built the product with gates for every site from the start, and the script passed. But `instructions.calls` failed, and a small C program paid this, as the best of five runs on busy cores:
+
+| | Without | With |
+|---|---|---|
+| Its first socket | 0.9 ms | 5.1 ms |
+| A fork and exit | 0.3 ms | 2.0 ms |
+| Mappings | 36 | 378 |
+
+That would make every forking server slower than on TCP, so it is not in the product.
+We did not build another cure, which moves the stubs at the `mprotect` and makes the old ones fault. It would kill a thread that is in one with `SIGSEGV` blocked.
+
+**Test.** `tests/bugs/loader/early_copy_of_libcs_code_lands_in_another_stub.sh` is expected to fail.
