@@ -29,6 +29,7 @@ enum Trait : uint32_t {
   kWrapsMapping = 16,  // it defines mmap, so it may stand between a generator and the kernel
   kHasCallAmongConstants = 32,
   kHasHiddenGenerator = 64,  // see rewriter/generators.hpp
+  kBorrowsCodeMemory = 128,  // likewise
 };
 
 // All that the search learns of a mapping besides its sites.

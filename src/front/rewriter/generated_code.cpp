@@ -22,7 +22,13 @@ volatile bool is_unsafe;
 
 // The kernel's hook turns back only reads and writes, so it excuses no code of an unknown program's.
 Coverage coverage_of_unsearchable() {
-  return has_hidden_generator() && guest::rely_on_backstop() ? Coverage::kAll : Coverage::kPart;
+  if (!has_hidden_generator() || !guest::rely_on_backstop()) return Coverage::kPart;
+  guest::expect_unseen_calls();
+  return Coverage::kAll;
+}
+
+Coverage coverage_of_borrowed() {
+  return !borrows_code_memory() || guest::rely_on_backstop() ? Coverage::kAll : Coverage::kPart;
 }
 
 // A file's mapping may reach past its end, where it has no bytes yet.
@@ -74,14 +80,17 @@ bool has_unsafe_generated_code() {
   return is_unsafe;
 }
 
-JudgingMapping::JudgingMapping(const guest::Call& call, const Activation& wrapper) {
+JudgingMapping::JudgingMapping(const guest::Call& call, const Activation& wrapper)
+    : may_load_file_(asks_for_code(call)) {
   const bool is_exempt = is_for_stack(call);
   this_thread().maps_for_generator = asks_for_code(call) && is_called_by_generator(wrapper);
+  if (this_thread().maps_for_generator) guest::expect_unseen_calls();
   if (!is_exempt && asks_for_writable_code(call)) meet_unsearchable_code();
 }
 
 JudgingMapping::~JudgingMapping() {
   this_thread().maps_for_generator = false;
+  if (may_load_file_ && !is_settled) settle(coverage_of_borrowed());
 }
 
 void meet_unsearchable_code() {
@@ -106,7 +115,9 @@ void EarlierCode::add(const MapsLine& line) {
 
 Coverage EarlierCode::coverage() const {
   const bool is_unknown = is_unsearchable_ || (is_writable_ && !has_generator());
-  const Coverage coverage = is_unknown && found_ == Coverage::kAll ? coverage_of_unsearchable() : found_;
+  const Coverage coverage = std::max(
+      is_unknown && found_ == Coverage::kAll ? coverage_of_unsearchable() : found_, coverage_of_borrowed());
+  if (is_writable_) guest::expect_unseen_calls();
   if (coverage != Coverage::kAll) is_unsafe = true;
   return coverage;
 }

@@ -25,6 +25,9 @@ class JudgingMapping {
   ~JudgingMapping();
   JudgingMapping(const JudgingMapping&) = delete;
   JudgingMapping& operator=(const JudgingMapping&) = delete;
+
+ private:
+  bool may_load_file_;
 };
 
 // For executable memory that the program may change unseen, as through a file, or that cannot be searched.

@@ -114,22 +114,29 @@ uint32_t generator_traits_of(const FileImage& file) {
   const Code symbols = file.loaded_from(table.sh_addr);
   const Code names = file.loaded_from(strings.sh_addr);
   uint32_t traits = 0;
+  bool takes_memory = false;
+  bool makes_closures = false;
   for (size_t at = 0; at + sizeof(Elf64_Sym) <= std::min(symbols.size(), table.sh_size);
        at += sizeof(Elf64_Sym)) {
     Elf64_Sym symbol;
     __builtin_memcpy(&symbol, &symbols[at], sizeof symbol);
-    if (symbol.st_shndx == SHN_UNDEF || symbol.st_name >= names.size()) continue;
+    if (symbol.st_name >= names.size()) continue;
     const std::string_view name(reinterpret_cast<const char*>(&names[symbol.st_name]),
                                 names.size() - symbol.st_name);
+    if (symbol.st_shndx == SHN_UNDEF) {
+      takes_memory |= name.starts_with("ffi_closure_alloc");
+      makes_closures |= name.starts_with("ffi_prep_closure");
+      continue;
+    }
     for (const KnownSymbol& known : kKnownSymbols) {
       if (name.front() == known.start.front() && name.starts_with(known.start)) traits |= known.trait;
     }
   }
-  return traits;
+  return traits | (takes_memory && !makes_closures ? kBorrowsCodeMemory : 0U);
 }
 
 void note_generator(uint32_t traits, Code code) {
-  traits &= kIsGenerator | kHasHiddenGenerator | kWrapsMapping;
+  traits &= kIsGenerator | kHasHiddenGenerator | kBorrowsCodeMemory | kWrapsMapping;
   // What was there has been unloaded.
   for (KnownCode& known : known_code) {
     if (!known.holds(code.data()) && !KnownCode{code, 0}.holds(known.code.data())) continue;
@@ -147,6 +154,10 @@ bool has_generator() {
 
 bool has_hidden_generator() {
   return has_code_with(kHasHiddenGenerator);
+}
+
+bool borrows_code_memory() {
+  return has_code_with(kBorrowsCodeMemory);
 }
 
 bool is_called_by_generator(Activation wrapper) {

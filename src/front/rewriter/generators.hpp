@@ -7,13 +7,15 @@
 
 namespace nearwire::front {
 
-// Any of kIsGenerator, kHasHiddenGenerator and kWrapsMapping, by the symbols that the file exports.
+// The traits that the file shows by the symbols that it exports and imports.
 uint32_t generator_traits_of(const FileImage& file);
 // For each file's code, as it is loaded.
 void note_generator(uint32_t traits, Code code);
 bool has_generator();
 // Whether it runs on such a generator whose memory cannot be told from the program's own.
 bool has_hidden_generator();
+// Whether some file takes executable memory from libffi and has it write no closure there.
+bool borrows_code_memory();
 
 // Whether a generator made this call for itself. `wrapper` stands just after the `syscall`.
 bool is_called_by_generator(Activation wrapper);

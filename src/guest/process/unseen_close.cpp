@@ -5,6 +5,7 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/socket/upkeep.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
@@ -63,6 +64,7 @@ void forget_if_closed(long descriptor) {
 
 // A short call's upkeep sets the news if the cookie has changed.
 bool forget_if_closed_lately(Socket& socket, long descriptor) {
+  note_mask(front::this_thread());
   const bool is_due = socket.is(State::kRing)
                           ? socket.kernel_news.is_set() || is_upkeep_due(socket, ticks_now())
                           : !is_kernels_alone(socket);

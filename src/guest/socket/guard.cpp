@@ -2,6 +2,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/upkeep.hpp"
 #include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/backstop.h"
 
@@ -9,6 +10,7 @@ namespace nearwire::guest {
 namespace {
 
 Atomic<bool> is_relied_on;
+Atomic<bool> has_deaf_thread;
 
 bool needs_guard(State state) {
   return state >= State::kRing;
@@ -45,6 +47,11 @@ void give_up_rings(Socket& socket) {
   seal_at_once(socket, *socket.slot.load());
 }
 
+void make_all_upkeep_due() {
+  const Locked locked(process_lock);
+  for (Socket& socket : sockets) make_upkeep_due(socket, ticks_now());
+}
+
 }  // namespace
 
 void keep_guard(Socket& socket, Event event, State next) {
@@ -75,6 +82,45 @@ bool rely_on_backstop() {
   }
   is_relied_on.store(true);
   return true;
+}
+
+void expect_unseen_calls() {
+  if (!may_call_unseen && !in_vfork_child(front::this_thread()))
+    may_call_unseen = true, make_all_upkeep_due();
+}
+
+void note_mask(const Thread& thread) {
+  constexpr uint64_t kBoth = signal_bit(SIGBUS) | signal_bit(BACKSTOP_QUIET_SIGNAL);
+  if (may_call_unseen && (thread.faults.programs_mask & kBoth) == kBoth && !has_deaf_thread.exchange(true))
+    make_all_upkeep_due();
+}
+
+bool may_be_closed_unseen(const Socket& socket) {
+  return may_call_unseen && (!socket.is_surely_guarded || has_deaf_thread.load());
+}
+
+// A restore changes the cookie too, but only of a socket whose rings have ended. A close that is seen changes
+// the table first.
+bool is_surely_closed_unseen(const Socket& socket) {
+  const int descriptor = socket.descriptor;
+  if (!may_be_closed_unseen(socket) || front::this_thread().in_vfork ||
+      process_barrier() != wire::Reason::kNone)
+    return false;
+  uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  const long result = sys(SYS_getsockopt, descriptor, SOL_SOCKET, SO_COOKIE, &cookie, &size);
+  channel::Slot* slot = socket.slot.load();
+  const bool is_other =
+      result == 0 ? cookie != socket.identity.cookie && slot != nullptr && is_running(socket.incoming(*slot))
+                  : result == -EBADF || result == -ENOTSOCK;
+  return is_other && socket.descriptor_count == 1 && file_at(descriptor) == &socket;
+}
+
+void reset_for_unseen_copies(Socket& socket) {
+  static constexpr sockaddr kNobody{AF_UNSPEC, {}};
+  if (may_call_unseen && !socket.holders.may_be_shared() && !socket.has(Fact::kMayBeOnLoan) &&
+      cookie_of(socket.descriptor) == socket.identity.cookie)
+    sys(SYS_connect, socket.descriptor, &kNobody, sizeof kNobody);
 }
 
 bool is_only_reference(int descriptor) {

@@ -28,11 +28,9 @@ bool may_have_lost_bytes(const Socket& socket) {
          has_unread(socket.outgoing(*slot));
 }
 
-}  // namespace
-
 // A frozen ring looks unread for ever, so saved bytes speak for it. They are looked for again after the ring,
 // since another thread may save the bytes and leave the slot meanwhile.
-bool has_buffered(Socket& socket) {
+bool has_ring_or_saved_bytes(Socket& socket) {
   if (socket.saved.load() == nullptr && unread_by_any_holder(socket) > 0) return true;
   if (socket.saved.load() == nullptr || socket.saved_are_gone.load()) return false;
   if (!socket.in.turn.try_for(kPatience)) return true;
@@ -40,6 +38,12 @@ bool has_buffered(Socket& socket) {
   const bool has_saved = saved != nullptr && saved->unread_now(socket.descriptor) > 0;
   end_turn(socket, socket.in.turn);
   return has_saved;
+}
+
+}  // namespace
+
+bool has_buffered(Socket& socket) {
+  return has_ring_or_saved_bytes(socket) && !(may_call_unseen && is_surely_closed_unseen(socket));
 }
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {

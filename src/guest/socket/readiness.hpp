@@ -3,6 +3,7 @@
 // Nothing here waits for a turn or takes a lock, so the caller may hold any.
 #pragma once
 
+#include "guest/socket/guard.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 
@@ -39,6 +40,7 @@ inline bool is_surely_writable(const Socket& socket) {
 // Whether the rings alone tell which of `wanted` hold.
 inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t wanted) {
   const channel::Ring& outgoing = socket.outgoing(slot);
+  if (may_call_unseen && has_unread(socket.incoming(slot)) && is_surely_closed_unseen(socket)) return false;
   return socket.path == Path::kRing && is_running(socket.incoming(slot)) &&
          !socket.kernel_news.is_set_for_waits() &&
          ((wanted & kWritable) != 0 ? is_running(outgoing) && socket.out.kernel_has_room.load()

@@ -8,6 +8,7 @@
 #include "guest/link/abandonment.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/keepalive.hpp"
@@ -109,6 +110,14 @@ bool has_kernel_news(Socket& socket, uint64_t now) {
 }  // namespace
 
 bool keep_up(Socket& socket, TurnLock& held) {
+  // Such a socket's stamp lies kHearing early, so that every call comes here.
+  const bool is_wary = may_be_closed_unseen(socket);
+  if (is_wary) {
+    held.use_descriptors();
+    if (cookie_of(socket.descriptor) != socket.identity.cookie) return socket.kernel_news.set(), true;
+    // Only the slow path knows which of several descriptors the call names.
+    if (!is_upkeep_due(socket, ticks_now() - to_ticks(kHearing))) return socket.descriptor_count > 1;
+  }
   warm_socket(socket);
   warm_line(socket.slot.load());
   warm_line(&record_of(socket));
@@ -116,7 +125,7 @@ bool keep_up(Socket& socket, TurnLock& held) {
   held.use_descriptors();
   const uint64_t now = ticks_now();
   if (socket.mapping->joins_two_kernels) socket.read_at = last_arrival(socket, socket.in.ring.ring());
-  socket.kernel_news.note_upkeep(now);
+  is_wary ? make_upkeep_due(socket, now) : socket.kernel_news.note_upkeep(now);
   const bool is_abandoned = leave_if_abandoned();
   TurnLock& other = &held == &socket.in.turn ? socket.out.turn : socket.in.turn;
   if (other.try_take()) {
@@ -125,7 +134,8 @@ bool keep_up(Socket& socket, TurnLock& held) {
     end_turn(socket, other);
   }
   if (is_spell_review_due(socket)) post_news(socket, SocketNews::kUnsettled);
-  return has_kernel_news(socket, now) || socket.news.load() != 0 || is_abandoned;
+  return has_kernel_news(socket, now) || socket.news.load() != 0 || is_abandoned ||
+         (is_wary && socket.descriptor_count > 1);
 }
 
 void keep_up_if_due(Socket& socket, TurnLock& turn) {

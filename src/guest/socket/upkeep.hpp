@@ -12,6 +12,10 @@ inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
   return !socket.kernel_news.was_upkept_lately(now);
 }
 
+inline void make_upkeep_due(Socket& socket, uint64_t now) {
+  socket.kernel_news.note_upkeep(now - to_ticks(kHearing));
+}
+
 // With a slot and the turn `held`. True if the kernel or the socket has news, and then the caller must handle
 // the notices before it uses a ring.
 [[gnu::cold]] bool keep_up(Socket& socket, TurnLock& held);

@@ -159,6 +159,8 @@ uint32_t events_of(Watch& watch) {
   if (!is_running(incoming) || socket.kernel_news.is_set_for_waits() || socket.slot.load() == nullptr)
       [[unlikely]]
     return work_out_events(watch);
+  if (may_call_unseen && events != 0 && is_surely_closed_unseen(socket)) [[unlikely]]
+    return 0;
   if ((watch.events & kWritable) != 0) {
     if (!is_running(socket.out.ring.ring()) || !socket.out.kernel_has_room.load())
       return work_out_events(watch);

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Without the backstop, if generated code replaces a socket on rings by a `syscall` of its own, such as `dup2`, reads and writes of that number reach the old connection for 4 ms, or for longer in a busy epoll loop.
-# Harm: bytes
-# Rank: 94
-# Why: Only a system call in every read and write would tell.
+# Status: fixed
 """An unseen `dup2` puts a pipe in the place of a socket on rings, which an epoll set watches. The next write goes to the old peer.
 
 Control: the `dup2` goes through libc.

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If generated code closes or replaces a socket with unread ring bytes by a `syscall` of its own, `poll` and epoll call that number readable until it is next used.
-# Harm: results
-# Rank: 94
+# Status: fixed
 """An unseen `dup2` puts an empty pipe in the place of a socket with unread ring bytes. Waits go on reporting those bytes.
 
 Control: the `dup2` goes through libc.

@@ -4,6 +4,7 @@ from rig.c_client import run
 
 SOURCE = r"""
 void* ffi_closure_alloc(size_t size, void** code);
+void ffi_prep_closure_loc(), *binding = ffi_prep_closure_loc;  // A program that makes no closures would get no rings.
 static long (*unseen)(long, long, long, long number);
 static long call(long number, long a, long b) { return trigger ? unseen(a, b, 0, number) : syscall(number, a, b, 0); }
 static int s, ends[2];
