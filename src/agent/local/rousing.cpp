@@ -58,6 +58,7 @@ std::optional<siginfo_t> wind_call_back(pid_t thread) {
     return std::nullopt;
   registers.rax = error == wire::kByKernelsRecord ? SYS_restart_syscall : call;
   registers.rip -= kInstructionBytes;
+  registers.r11 = wire::kWoundBack + error;
   if (ptrace(PTRACE_SETREGS, thread, nullptr, &registers) != 0) return std::nullopt;
   return wire::rousing(call, static_cast<int>(error), registers.rip);
 }

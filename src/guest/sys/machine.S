@@ -170,6 +170,20 @@ symbol  nearwire_resume_call
         mov     rsp, [rsp + 8]
         jmp     rcx
 
+// The guest's handler for every signal. The kernel gives each handler fresh vector registers, and puts the old
+// ones back with the signal mask. So a mark in one shows a later signal exactly whether it has interrupted this.
+        .type nearwire_enter_handler, @function
+symbol  nearwire_enter_handler
+        .cfi_startproc
+        movq    xmm15, [rip + nearwire_handlers_mark]
+        jmp     nearwire_on_signal
+        .cfi_endproc
+        .pushsection .rodata
+        .p2align 3
+symbol  nearwire_handlers_mark
+        .quad   0x9c3f4e5748414e44
+        .popsection
+
 // Unwinders know a signal frame by these exact bytes, provided that no frame description covers them or the
 // byte before.
         nop

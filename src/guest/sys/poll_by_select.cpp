@@ -60,6 +60,11 @@ uint32_t hang_ups_of(int descriptor) {
   return state == TCP_CLOSE_WAIT ? POLLRDHUP : 0;
 }
 
+long sleep_under(const void* signal_mask, const Call& call) {
+  const long result = front::block(call);
+  return result == kRestart && blocks_all_held(signal_mask, front::this_thread()) ? make(call) : result;
+}
+
 }  // namespace
 
 long poll_by_select(pollfd* first, size_t count, int64_t timeout, const void* signal_mask) {
@@ -80,7 +85,8 @@ long poll_by_select(pollfd* first, size_t count, int64_t timeout, const void* si
   TimeLimit time(timeout);
   const Call call =
       call_of(SYS_pselect6, limit, sets.set(0), sets.set(1), sets.set(2), time.argument(), mask);
-  if (const long result = timeout == 0 ? make(call) : front::block(call); result < 0) return result;
+  if (const long result = timeout == 0 ? make(call) : sleep_under(signal_mask, call); result < 0)
+    return result;
   for (pollfd& entry : entries) {
     if (!is_open(entry)) continue;
     uint32_t events = sets.events_of(entry.fd);

@@ -9,6 +9,8 @@ extern "C" [[noreturn]] void nearwire_resume_call(const greg_t* registers);
 namespace nearwire::guest {
 namespace {
 
+constexpr int kInstructionBytes = 2;
+
 // The kernel starts a handler with fresh vector registers. See `struct _fpx_sw_bytes` in its sigcontext.h.
 void restore_vectors(const _libc_fpstate& state) {
   constexpr uint32_t kIsExtended = 0x4650'5853;
@@ -20,18 +22,30 @@ void restore_vectors(const _libc_fpstate& state) {
   }
 }
 
+void interrupt(greg_t* registers) {
+  registers[REG_RAX] = -EINTR;
+  registers[REG_RIP] += kInstructionBytes;
+  registers[REG_R11] = registers[REG_EFL];
+}
+
 }  // namespace
+
+void interrupt_roused_call(ucontext_t& context, bool handler_asks_for_restart) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  const uint64_t outcome = registers[REG_R11] - wire::kWoundBack;
+  if (outcome <= wire::kByKernelsRecord && registers[REG_RCX] == registers[REG_RIP] + kInstructionBytes &&
+      outcome != wire::kAlways && !(outcome == wire::kIfHandlerAsks && handler_asks_for_restart))
+    interrupt(registers);
+}
 
 void resume_roused_call(const siginfo_t& rousing, ucontext_t& context) {
   constexpr uint32_t kDisarmsItself = 1U << 31;  // SS_AUTODISARM
-  constexpr int kInstructionBytes = 2;
   greg_t* registers = context.uc_mcontext.gregs;
   if (static_cast<uint32_t>(registers[REG_RIP]) != rousing.si_uid) return;
   const uint64_t blocked = context.uc_sigmask.__val[0];
   if (rousing.si_errno != wire::kAlways &&
       is_interruption_pending(blocked, rousing.si_errno == wire::kIfHandlerAsks)) {
-    registers[REG_RAX] = -EINTR;
-    registers[REG_RIP] += kInstructionBytes;
+    interrupt(registers);
   } else if (rousing.si_errno != wire::kByKernelsRecord) {
     front::shorten_direct_wait(context);
   } else if ((context.uc_stack.ss_flags & kDisarmsItself) != 0) {

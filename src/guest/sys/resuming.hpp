@@ -12,4 +12,8 @@ namespace nearwire::guest {
 // the kernel's record of a sleep's deadline.
 void resume_roused_call(const siginfo_t& rousing, ucontext_t& context);
 
+// For a signal that has a handler. If the thread has yet to make such a call again, this ends that as the
+// kernel would have.
+void interrupt_roused_call(ucontext_t& context, bool handler_asks_for_restart);
+
 }  // namespace nearwire::guest

@@ -23,6 +23,8 @@ struct Refusal {
 
 extern "C" {
 void nearwire_signal_return();
+[[gnu::visibility("hidden")]] void nearwire_enter_handler();
+[[gnu::visibility("hidden")]] extern const uint64_t nearwire_handlers_mark;
 [[gnu::visibility("hidden")]] extern const char nearwire_copy_failed[], nearwire_vector_copy_failed[];
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 [[gnu::visibility("hidden")]] extern const Refusal __start_nearwire_refusals[], __stop_nearwire_refusals[];
@@ -185,18 +187,16 @@ void end_holding(Thread& thread, int signal, ucontext_t& context) {
   if (const uint64_t others = held & ~actions[signal].mask & ~own) change_mask(SIG_UNBLOCK, others);
 }
 
-void on_signal(int signal, siginfo_t* info, void* raw_context);
-
 SignalAction guests_action() {
-  return {reinterpret_cast<void*>(on_signal), SA_SIGINFO | SA_ONSTACK | SA_RESTART | SignalAction::kRestorer,
-          nearwire_signal_return, 0};
+  return {reinterpret_cast<void*>(nearwire_enter_handler),
+          SA_SIGINFO | SA_ONSTACK | SA_RESTART | SignalAction::kRestorer, nearwire_signal_return, 0};
 }
 
 // SA_RESETHAND is left to on_signal, since a held signal arrives twice.
 void install(int signal, const SignalAction& action) {
   SignalAction installed = action;
   if (is_handler(action.handler)) {
-    installed.handler = reinterpret_cast<void*>(on_signal);
+    installed.handler = reinterpret_cast<void*>(nearwire_enter_handler);
     installed.flags = (action.flags | SA_SIGINFO) & ~uint64_t{SA_RESETHAND};
   } else if (needs_handler(signal)) {
     installed = guests_action();
@@ -306,6 +306,14 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
   return nullptr;
 }
 
+// See nearwire_enter_handler. The kernel may set up several handlers at once, and the last one runs first.
+bool is_in_guests_handler(const ucontext_t& context) {
+  const _libc_fpstate* vectors = context.uc_mcontext.fpregs;
+  return context.uc_mcontext.gregs[REG_RIP] == word(nearwire_enter_handler) ||
+         (vectors != nullptr &&
+          __builtin_memcmp(&vectors->_xmm[15], &nearwire_handlers_mark, sizeof(uint64_t)) == 0);
+}
+
 void on_signal(int signal, siginfo_t* info, void* raw_context) {
   auto& context = *static_cast<ucontext_t*>(raw_context);
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
@@ -332,8 +340,9 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
     signal = info->si_signo;
     set_signal_mask(context.uc_sigmask.__val[0] | actions[signal].mask | signal_bit(signal));
   }
-  // The kernel may set up several handlers at once, and the last one runs first.
-  const front::Handler handler = sort_out(thread, info, context, was_sorting || next == word(on_signal));
+  if (!has_failed && is_handler(actions[signal].handler) && !is_opened_by_guest(thread, signal))
+    interrupt_roused_call(context, (actions[signal].flags & SA_RESTART) != 0);
+  const front::Handler handler = sort_out(thread, info, context, is_in_guests_handler(context));
   if (handler != nullptr) {
     if ((actions[signal].flags & SA_RESETHAND) != 0) {
       actions[signal].handler = nullptr;
@@ -347,6 +356,7 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   if (word(&context) - thread.alternate_stack < thread.alternate_size)
     thread.short_path_stack = thread.spare_stack;
   if (front::is_delivering(context)) end_holding(thread, signal, context);
+  asm volatile("pxor %%xmm15, %%xmm15" ::: "memory");
   front::run_handler(handler, signal, info, context);
 }
 
@@ -386,10 +396,14 @@ void end_setting_aside(Thread& thread) {
 SignalAction programs_action(int signal) {
   SignalAction action{};
   sys(SYS_rt_sigaction, signal, nullptr, &action, kMaskBytes);
-  return action.handler == reinterpret_cast<void*>(on_signal) ? actions[signal] : action;
+  return action.handler == reinterpret_cast<void*>(nearwire_enter_handler) ? actions[signal] : action;
 }
 
 }  // namespace
+
+extern "C" void nearwire_on_signal(int signal, siginfo_t* info, void* context) {
+  on_signal(signal, info, context);
+}
 
 void take_over_signals() {
   taken_over = true;

@@ -41,6 +41,13 @@ inline long block(const Call& call, Thread& thread) {
   return result;
 }
 
+// For a wait's own mask, which is in the program's memory or null. Signals that it blocks do not end the
+// wait.
+inline bool blocks_all_held(const void* wait_mask, const Thread& thread) {
+  uint64_t mask = 0;
+  return wait_mask != nullptr && copy(&mask, wait_mask, sizeof mask) && (thread.held & ~mask) == 0;
+}
+
 // Puts the guest's handler in front of the program's. While the process has one thread.
 void take_over_signals();
 // Undoes that for good.

@@ -65,7 +65,10 @@ class Wait {
  private:
   // Returns less than 0 only for an error.
   long await_news(Spinner& spinner) {
-    const bool sleeps = !has_reportable(set_) && !deadline_.is_immediate() && !spin(spinner);
+    const bool waits = !has_reportable(set_) && !deadline_.is_immediate();
+    if (waits) kernel_.note_nothing_found();
+    const bool sleeps = waits && !spin(spinner);
+    if (waits && kernel_.signal_goes_first()) return -EINTR;
     if (!sleeps && !deadline_.is_immediate() && !kernel_is_due(set_, ticks_now())) return 0;
     // Writers may hold their bells only while that is likely to save switches. It costs the sleeper a timer.
     WaitState& state = thread_.waits;
@@ -81,6 +84,8 @@ class Wait {
       if (sleeps) state.last_sleep = set_.kernel_asked_at - asked_at;
       if (sleeps && (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond)))
         deadline_.expire();
+    } else if (kernel_.signal_goes_first()) {
+      result = -EINTR;
     }
     if (sleeps) end_sleep(set_, place);
     if (sleeps && (place == kBeside || set_.is_evicting)) [[unlikely]]

@@ -75,6 +75,12 @@ class KernelEvents {
     written_ = 0;
   }
 
+  // See Precedence.
+  void note_nothing_found() { precedence_.note_awake(); }
+  [[nodiscard]] bool signal_goes_first() const {
+    return precedence_.is_signals() && !blocks_all_held(thread_.wait_mask, thread_);
+  }
+
  private:
   long call_kernel(int epoll, epoll_event* into, uint32_t room, int64_t timeout) {
     TimeLimit exact(timeout);
@@ -84,6 +90,7 @@ class KernelEvents {
                         : set_.scans.pays() && is_busy(thread_.waits) ? block_under_mask(call, thread_)
                                                                       : block_for_long(set_, call, thread_);
     if (result != kRestart) return result;
+    if (signal_goes_first()) return -EINTR;
     // A signal ends only a wait that has nothing to report.
     const long ready = sys(SYS_epoll_wait, epoll, into, room, 0);
     return ready != 0 ? ready : -EINTR;
@@ -155,6 +162,7 @@ class KernelEvents {
   EpollSet& set_;
   const Call& call_;
   Thread& thread_;
+  Precedence precedence_;
   uint32_t count_ = 0;
   uint32_t written_ = 0;  // entries, by the kernel's last answer
   uint32_t saved_count_ = 0;

@@ -32,6 +32,10 @@ inline siginfo_t rousing(int call, int outcome, uint64_t instruction) {
   return info;
 }
 
+// The agent puts this plus the outcome in the thread's r11, which the `syscall` overwrites. So until the call
+// is made again, any signal's handler can tell that it was wound back.
+inline constexpr uint64_t kWoundBack = 0x4e57'574f'554e'0000;
+
 inline bool rouses(const siginfo_t& info) {
   return info.si_signo == kRousingSignal && info.si_code == SI_QUEUE && info.si_int == kRousingValue;
 }

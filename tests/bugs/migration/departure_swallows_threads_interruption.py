@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Cores: 2
-# Fault: A signal that is sent to one thread just as `vm depart` wakes it runs its handler, but does not end the call that the thread sleeps in.
-# Harm: delay
-# Rank: 63
-# Tries: 25
 """A program that has used rings reads an empty pipe, until a signal whose handler has no SA_RESTART ends that.
 The signal is sent with tgkill, as pthread_kill and a thread's timer do, while the VM departs.
 

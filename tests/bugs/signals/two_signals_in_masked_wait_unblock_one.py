@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If two signals come within microseconds under the mask of `ppoll`, `pselect` or `epoll_pwait`, the second can stay unblocked after the call.
-# Harm: results
-# Rank: 40
+# Status: fixed
 """A program blocks two signals, and lets them in only during ppoll. The second comes as the guest's handler for the first begins.
 After the call the program's mask lacks it. A tracer sets the moment.
 
