@@ -47,7 +47,7 @@ def test_the_readmes_first_commands(package, folder):
     build, install, server, client, status = [command.removeprefix("sudo ") for command in commands]
     assert build == "make deb"  # which `package` stands in for
     root = folder / "root"
-    make_debian(root, package, "podman", "iptables")
+    make_debian(root, package)
     (root / "build").mkdir()
     (root / "nearwire.deb").rename(root / "build" / package.name)
     shutil.copy(write_redis_image(folder), root)

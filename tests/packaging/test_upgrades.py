@@ -66,7 +66,7 @@ def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
     root, earlier = folder / "root", build_of(RELEASE_0_4_0)
     packages = {earlier: build_package(folder / "earlier", earlier), BUILD: package}
     libraries = libraries_of(*packages.values())
-    make_debian(root, package, *libraries)
+    make_debian(root, package)
 
     def install(build, *then):
         if way == "package":

@@ -2,7 +2,7 @@ include(../support/pytest.cmake)
 set(ci ${PROJECT_SOURCE_DIR}/.ci)
 
 add_fixture(debian_kernel "import emulator\nemulator.unpacked_kernel()")
-add_fixture(debian_system "import debian_system\ndebian_system.bootstrapped()")
+add_fixture(debian_system "import debian_system\ndebian_system.fetched_packages()")
 add_fixture(releases "import releases\nfor commit in releases.RELEASES.values(): releases.build_of(commit)")
 
 add_test(NAME lint COMMAND ${ci}/lint ${CMAKE_BINARY_DIR})

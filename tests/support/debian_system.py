@@ -8,6 +8,8 @@ from pathlib import Path
 
 from harness import BUILD, sole_use_of
 
+ARCHIVES = "var/cache/apt/archives"
+
 
 def build_package(folder, build=BUILD):
     with sole_use_of("install_manifest"):
@@ -30,10 +32,27 @@ def bootstrapped():
     return archive
 
 
-def make_debian(root, package, *others):
-    """Makes a system in which /nearwire.deb and the packages `others` can be installed with no network."""
+def unpack(root, package):
     root.mkdir()
     subprocess.run(["tar", "-C", root, "--numeric-owner", "-xf", bootstrapped()], check=True)
     shutil.copy(package, root / "nearwire.deb")
-    fetch = ["apt-get", "install", "--yes", "--no-install-recommends", "--download-only"]
-    subprocess.run(["chroot", root, *fetch, "/nearwire.deb", *others], check=True)
+
+
+def fetched_packages():
+    """A folder with all that tests install beside Nearwire, which is fetched once a build."""
+    folder = BUILD / "tests" / "debian-packages"
+    with sole_use_of("debian_packages"), tempfile.TemporaryDirectory(prefix="nearwire-debian-") as work:
+        if not folder.exists():
+            root = Path(work) / "root"
+            unpack(root, build_package(Path(work) / "package"))
+            fetch = ["apt-get", "install", "--yes", "--no-install-recommends", "--download-only"]
+            subprocess.run(["chroot", root, *fetch, "/nearwire.deb", "podman", "iptables"], check=True)
+            os.rename(shutil.copytree(root / ARCHIVES, f"{folder}.new", dirs_exist_ok=True), folder)
+    return folder
+
+
+def make_debian(root, package):
+    """Makes a system in which /nearwire.deb, podman and iptables can be installed with no network."""
+    unpack(root, package)
+    for fetched in fetched_packages().glob("*.deb"):
+        shutil.copy(fetched, root / ARCHIVES)
