@@ -23,7 +23,7 @@ CI refused this release four times, each time for one or two of about 900 tests.
 Sixteen emulators ran in the phase where all tests share the cores, and builds ran beside the tests that need quiet. Four downloads were made by whichever test came first.
 Now builds and downloads have a phase before any test, and each emulator has cores of its own. The shared phase starts two thirds as many tests at once. Half was tried first, and by the recorded times takes three minutes more.
 Pinning each of its tests was weighed and not built, since many need more cores for a moment than they use on average.
-The tests of the package still fetch its dependencies themselves, and many tests compile a small program.
+The package's dependencies were at first left to its tests, and are now fetched in that phase too. Many tests still compile a small program.
 
 A failed test now prints its processes' stacks, their namespaces' sockets and the ends of their logs, before it is taken down. Those lines start with `evidence:`.
 A shell script has taken its lab down by then, so it prints them only if it runs out of time.
