@@ -8,6 +8,6 @@
 Seed 4 then showed the same in a sleeper under Nearwire, whose peer had crashed seconds before the dump. So the guest also gives `ECONNRESET` for a restored socket that is closed and was never shut down.
 Only a process that has once let go of its agent pays for that, with one system call at each end of file. An error that was read before the dump may come once more.
 
-**What is left.** A reset that is unread at the dump still becomes an end of file, as without Nearwire, if the program never had a session or shares the socket. A worker that starts during the dump can still make one.
+**What is left.** A reset that is unread at the dump still becomes an end of file, as without Nearwire, if the program never had a session. [A later fix](restore_confuses_reset_and_end.md) covers shared sockets.
 
 **Tests.** `tests/bugs/migration/reset_in_dump_is_restored_as_eof.py`, and the sleeper in `tests/containers/moves.py`.

@@ -25,14 +25,25 @@ int taken_error(const Socket& socket) {
   return mark && mark->length == 1 ? static_cast<int>(mark->number) : 0;
 }
 
-// CRIU saves no error, and gives a socket a new cookie. Only an error closes one that has not shut down.
+// CRIU gives a socket a new cookie and new counters, so one that has sent bytes was open after its restore.
+// Only an error closes one that has not shut down.
 bool was_reset_before_dump(const Socket& socket) {
-  return may_have_been_dumped.load() && !socket.has(Fact::kShutForWriting) &&
-         tcp_state(socket.descriptor) == TcpState::kClosed &&
-         cookie_of(socket.descriptor) != socket.holders.cookie();
+  tcp_info info{};
+  if (!may_have_been_dumped.load() || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
+      static_cast<TcpState>(info.tcpi_state) != TcpState::kClosed || info.tcpi_bytes_sent != 0)
+    return false;
+  const uint64_t cookie = cookie_of(socket.descriptor);
+  if (socket.holders.failed_cookie != 0) return cookie != socket.holders.failed_cookie;
+  return !socket.holders.may_be_shared() && !socket.has(Fact::kShutForWriting) &&
+         cookie != socket.holders.cookie();
 }
 
 }  // namespace
+
+void note_error_before_dump(Socket& socket) {
+  if (tcp_state(socket.descriptor) == TcpState::kClosed && (poll_now(socket.descriptor, 0) & POLLERR) != 0)
+    socket.holders.failed_cookie = cookie_of(socket.descriptor);
+}
 
 void hold_error(Socket& socket, int error) {
   socket.error.store(error);
@@ -74,10 +85,8 @@ void learn_of_taken_error(Socket& socket) {
   while (socket.taking_steps.load() != 0 && tcp_state(socket.descriptor) == TcpState::kClosed)
     nap(50 * kMicrosecond);
   if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
-  if (!socket.holders.may_be_shared()) {
-    if (was_reset_before_dump(socket)) hold_error(socket, ECONNRESET);
-    return;
-  }
+  if (was_reset_before_dump(socket)) return hold_error(socket, ECONNRESET);
+  if (!socket.holders.may_be_shared()) return;
   const auto mark = find_mark(socket.descriptor, wire::mark_fields(wire::kTakingMark, wire::kTakenMark));
   if (!mark || mark->length != 1 || tcp_state(socket.descriptor) != TcpState::kClosed) return;
   const int taken = taken_error(socket);

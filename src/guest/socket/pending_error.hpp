@@ -12,6 +12,9 @@ struct Socket;
 // The process has once let go of its agent and its channels, as it must before a dump.
 [[gnu::visibility("hidden")]] inline constinit channel::Atomic<bool> may_have_been_dumped;
 
+// For each socket at that time, since CRIU saves no error. With process_lock.
+void note_error_before_dump(Socket& socket);
+
 void hold_error(Socket& socket, int error);
 // For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of
 // it.
