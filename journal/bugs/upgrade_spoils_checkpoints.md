@@ -6,13 +6,12 @@ A model found it, as an independent tester.
 
 **Cause.** CRIU's image names the library by its path, and the container mounts that from the host, where it has been replaced.
 
-**Fix.** None; this is open. Each release could be mounted from a folder of its own, but those could never be removed while some image may
-need one, another host would lack them, and 0.3.0's containers have the old path. The failure is visible, and the image restores once its
-release is installed again.
+**Fix.** From 0.5.0 on, [each image carries its library](../moving-by-criu.md#another-build). For the images of 0.4.0, the package and `make install` link the old library and loader
+into `lib/nearwire-0.4.0` before they replace them. The runtime mounts that folder for any image that has none of Nearwire's files. It lies beside the installed one, since CRIU can give only a private mount a source on
+another file system.
 
-From 0.5.0 on, [each image carries its library](../moving-by-criu.md#another-build), so only older checkpoints are spoiled. [The other order of events](checkpoint_after_upgrade_loses_container.md) lost
-the container for good, and is now refused.
+The script used to replace the files by itself, before any code of the new release could run, so nothing could pass it. It now installs as `make install` does.
 
-No change to this release can pass the script. The image leaves out the library's clean pages, 0.3.0 made no copy of them, and the upgrade has replaced the only one before any code of this release runs.
+A host that never had that build of 0.4.0 needs a copy of the folder. [The other order of events](checkpoint_after_upgrade_is_refused.md) is still open.
 
 **Test.** `tests/bugs/upgrades/upgrade_spoils_checkpoints.py`

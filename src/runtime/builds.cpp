@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "control/checkpoint.hpp"
 #include "front/common/route.hpp"
 
 namespace nearwire::runtime {
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr std::array kMapped{front::kLibraryName, front::kLoaderName};
 constexpr char kInImages[] = "nearwire-parts";
 constexpr char kOtherBuilds[] = "/var/lib/nearwire/builds";
+constexpr char kKeptByUpgrade[] = "nearwire-0.4.0";  // beside the installed parts
 
 // CRIU checks a file's mode too.
 bool has_same_parts(const fs::path& saved, const fs::path& folder) {
@@ -56,6 +58,9 @@ void save_parts(const fs::path& parts, const fs::path& images) {
 fs::path parts_for(const fs::path& images) {
   const fs::path saved = images / kInImages;
   fs::path installed = fs::canonical(base::installed_part(front::kLibraryName).parent_path());
+  if (fs::path earlier = installed.parent_path() / kKeptByUpgrade;
+      !fs::exists(saved) && !control::Checkpoint::read(images) && fs::exists(earlier / front::kLibraryName))
+    return earlier;
   if (!fs::exists(saved) || has_same_parts(saved, installed)) return installed;
   fs::path kept = fs::path(kOtherBuilds) / name_of_build(saved);
   base::make_lockable_folder(kOtherBuilds);
