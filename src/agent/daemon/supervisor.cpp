@@ -129,7 +129,11 @@ class Supervisor {
       const auto unfinished_reload = program_ && !is_last && is_ending() ? reloaded_at_ : std::nullopt;
       start_worker();
       reloaded_at_ = unfinished_reload;
-      if (is_last || reloaded_at_) kill(worker_, is_last ? stop_signal_ : SIGHUP);
+      if (is_last) {
+        stop_worker();
+      } else if (reloaded_at_) {
+        kill(worker_, SIGHUP);
+      }
       const int status = watch_worker();
       if (stopping_ && status == 0 && !reloaded_at_) break;
       if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
@@ -175,6 +179,12 @@ class Supervisor {
       }
     }
     _exit(EXIT_FAILURE);
+  }
+
+  // A worker of release 0.4.0 heeds only SIGTERM. In later ones SIGINT prevails.
+  void stop_worker() const {
+    if (stop_signal_ == SIGINT) kill(worker_, SIGINT);
+    kill(worker_, SIGTERM);
   }
 
   // Returns the worker's status once it has ended.
@@ -243,7 +253,7 @@ class Supervisor {
         // In a container with cgroup v1, systemd can miss the end of a process that outlives this one.
         adopts_closer_ = sd_notify(0, "STOPPING=1") > 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
         stop_signal_ = static_cast<int>(caught.ssi_signo);
-        kill(worker_, stop_signal_);
+        stop_worker();
       } else {
         reloaded_at_ = Clock::now();
         // The worker decides, since the program on disk may have settings that this one lacks.
