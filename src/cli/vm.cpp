@@ -244,7 +244,12 @@ const Command kVm([](CLI::App& nearwire) {
       ->excludes(add_namespace(*add, options->vm));
   add_description(*add, options->vm);
   add->get_option("--qemu")->needs("--address")->excludes("--pid");
-  add->callback([=] { std::cout << add_vm(*options, *add).at("incarnation") << '\n'; });
+  add->callback([=] {
+    const json added = add_vm(*options, *add);
+    if (const std::string warning = added.value("warning", ""); !warning.empty())
+      fmt::print(stderr, "nearwire: warning: {}\n", warning);
+    std::cout << added.at("incarnation") << '\n';
+  });
 
   CLI::App* depart =
       add_hook(*vm, "depart", "A VM is about to migrate. It may leave once this succeeds", *options);

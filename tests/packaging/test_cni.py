@@ -180,7 +180,11 @@ def test_a_container_that_was_removed_by_command_stays_removed(host, migrates):
     host.ask("agent", "leave", "--undo")
     wait_until(lambda: names_of(host), "the other's return")
     assert names_of(host) == [f"{other.name}/eth0"]
-    host.plugin("ADD", pod, host.chained({"ips": [{"address": address}]}, required=True))
+    chained = host.chained({"ips": [{"address": address}]}, required=True)
+    host.plugin("ADD", pod, chained)
+    assert names_of(host) == [f"{other.name}/eth0"]
+    host.plugin("DEL", pod, chained)
+    host.plugin("ADD", pod, chained)
     host.ask("agent", "leave")
     host.ask("agent", "leave", "--undo")
     wait_until(lambda: len(names_of(host)) == 2, "the return of both")

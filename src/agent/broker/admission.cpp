@@ -82,6 +82,7 @@ Vm& Registry::enter(const VmRecord& record, State state, std::optional<Netns> ne
 }
 
 void Registry::restore(const Records& stored) {
+  for (const VmRecord& record : stored.former) former_[record.spec.name] = record;
   for (const UnseenDeath& dead : stored.unseen_deaths) {
     Vm& vm = enter(dead.vm, State::kDead, std::nullopt);
     vm.found_dead_ms = dead.found_ms;
@@ -106,11 +107,14 @@ void Registry::restore(const VmRecord& record, State state) {
   const bool is_registered = life::is_registered(state);
   const std::string row =
       RecordTable::key_of(is_registered ? RecordTable::List::kVms : RecordTable::List::kReleased, record);
-  if (state == State::kReleased) let_go_[record.spec.name] = record;
+  // Release 0.4.0 has no list of former VMs.
+  if (state == State::kReleased && !former_.contains(record.spec.name)) remember(record);
+  if (is_registered) forget_former(record.spec.name);
   try {
     std::optional<Netns> netns = Netns::reopen(record.spec.netns, record.netns_cookie);
     if (!netns && !is_registered) return with_.records.erase(row);
     if (!netns) {
+      if (record.departed) remember(record);
       with_.crashes.lose(monitored(record.spec, record.run_in_fleet()),
                          record.discovered ? Exit::kStopped : Exit::kEnded);
       base::fail("its namespace has gone from {}", record.spec.netns);
@@ -287,7 +291,7 @@ Vm& Registry::admit_new(const control::VmSpec& spec, Netns netns, bool discovere
   forget_if([&](const Vm& vm) {
     return vm.netns_cookie == netns.cookie || (vm.state == State::kDead && vm.spec.name == spec.name);
   });
-  let_go_.erase(spec.name);
+  forget_former(spec.name);
   // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
   const bool is_clean = (arrives && !older_namespaces_.contains(netns.inode)) || !netns.has_unix_sockets();
   const VmRecord record{spec, netns.cookie, discovered, false, {}, name_run(spec, arrives)};
@@ -308,6 +312,7 @@ void Registry::check_with_own_kernel(const control::VmSpec& spec) const {
 const Vm& Registry::admit_with_own_kernel(control::VmSpec spec, ChannelSupplier& supplier,
                                           fleet::Forward forward, bool has_departed) {
   check_with_own_kernel(spec);
+  forget_former(spec.name);
   if (spec.incarnation == 0) spec.incarnation = new_incarnation();
   Vm& admitted = members_.contains(spec.name)
                      ? vm(spec.name)

@@ -58,6 +58,7 @@ const std::vector<Row>& table() {
                                                                         kOpenPartingDoor}},
     {{kUnsure},                 kRelease,            kReleased,        {kStore, kShutDoors, kDismiss, kSealOrphans,
                                                                         kOpenPartingDoor}},
+    {{kReleased},               kGiveUp,             kLingering,       {kStore, kAwaitStragglers}},
     {sure,                      kEnd,                kGone,            {kStore, kShutDoors, kDismiss, kLetGo}},
     {{kUnsure, kUnsealed},      kEnd,                kGone,            {kStore, kShutDoors, kDismiss, kSealOrphans,
                                                                         kLetGo}},

@@ -44,6 +44,7 @@ enum class Event : uint8_t {
   kEnd,
   kDieUnseen,
   kRelease,
+  kGiveUp,  // it is removed after its release
   kForget,
 };
 

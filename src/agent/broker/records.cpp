@@ -10,7 +10,12 @@ using nlohmann::json;
 
 std::string RecordTable::key_of(List list, const VmRecord& record) {
   if (list == List::kReleased) return fmt::format("released/{}", record.netns_cookie);
+  if (list == List::kFormer) return "former/" + record.spec.name;
   return (list == List::kVms ? "vms/" : "unseen_deaths/") + record.spec.name;
+}
+
+std::string RecordTable::key_of(const Grant& grant) {
+  return grant.holders.empty() ? "grants/vm/" + grant.name : "grants/container/" + grant.holders[0];
 }
 
 std::string RecordTable::key_of_order(uint64_t netns_cookie) {
@@ -36,13 +41,16 @@ Records RecordTable::read(const base::Table::Rows& rows) {
 void RecordTable::replace(const Records& records) {
   base::Table::Rows rows;
   json rest = records;
-  for (const char* list : {"vms", "released", "unseen_deaths", "orders"}) rest.erase(list);
+  for (const char* list : {"vms", "released", "unseen_deaths", "orders", "grants", "former"})
+    rest.erase(list);
   for (const auto& [field, value] : rest.items()) rows[field] = value.dump();
   for (const VmRecord& vm : records.vms) rows[key_of(List::kVms, vm)] = json(vm).dump();
   for (const VmRecord& vm : records.released) rows[key_of(List::kReleased, vm)] = json(vm).dump();
+  for (const VmRecord& vm : records.former) rows[key_of(List::kFormer, vm)] = json(vm).dump();
   for (const UnseenDeath& dead : records.unseen_deaths)
     rows[key_of(List::kUnseenDeaths, dead.vm)] = json(dead).dump();
   for (const Order& order : records.orders) rows[key_of_order(order.netns_cookie)] = json(order).dump();
+  for (const Grant& grant : records.grants) rows[key_of(grant)] = json(grant).dump();
   table_.replace(std::move(rows));
 }
 

@@ -45,9 +45,22 @@ struct Order {
   std::vector<std::string> added{};
   std::vector<std::string> dropped{};
   int pid = 0;
+  bool has_lapsed = false;    // the VM that it was given for has been removed, or has lost its last network
+  bool is_inherited = false;  // from a grant or a checkpoint
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, netns_cookie, netns, name, has_tenant, tenant, holders,
-                                                added, dropped, pid)
+                                                added, dropped, pid, has_lapsed, is_inherited)
+
+// See Orders.
+struct Grant {
+  std::string name;
+  std::string tenant{};
+  std::vector<std::string> holders{};  // if it is a container's
+  std::string given{};                 // the tenant that the container would have had
+  bool has_stopped = false;            // after a plain removal, the name is free for another VM
+  int64_t noted = 0;                   // on the steady clock
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {
@@ -74,19 +87,23 @@ struct Records {
   std::vector<uint32_t> home_cores{};  // which a new worker keeps off while it starts
   std::vector<Order> orders{};
   bool has_orders = false;  // release 0.4.0 keeps none
+  std::vector<Grant> grants{};
+  // VMs that had departed or that a leave has let go, while their crashes may yet be reported here.
+  std::vector<VmRecord> former{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
                                                 crashed_namespaces, removed_containers, home_cores, orders,
-                                                has_orders)
+                                                has_orders, grants, former)
 
 class RecordTable {
  public:
   // The lists of Records, whose members each have a row.
-  enum class List { kVms, kReleased, kUnseenDeaths };
+  enum class List { kVms, kReleased, kUnseenDeaths, kFormer };
 
   explicit RecordTable(std::filesystem::path file) : table_(std::move(file)) {}
 
   static std::string key_of(List list, const VmRecord& record);
+  static std::string key_of(const Grant& grant);
   static std::string key_of_order(uint64_t netns_cookie);
 
   // Leaves out any row that is damaged.

@@ -47,6 +47,15 @@ const Vm* Registry::in_namespace(uint64_t netns_cookie) const {
   return nullptr;
 }
 
+const Vm* Registry::named(const std::string& name) const {
+  if (members_.contains(name)) return members_.at(name);
+  const Vm* latest = nullptr;
+  for (const auto& [id, vm] : vms_) {
+    if (vm->state == State::kReleased && vm->spec.name == name) latest = vm.get();
+  }
+  return latest;
+}
+
 std::vector<VmRecord> Registry::records() const {
   std::vector<VmRecord> records;
   records.reserve(members_.size());
@@ -185,26 +194,39 @@ void Registry::roll_back(Vm& vm) {
 void Registry::remove(const std::string& name, Exit exit) {
   if (members_.contains(name)) {
     take_out(vm(name), exit, exit == Exit::kStopped ? Event::kStop : Event::kEnd);
-  } else if (exit == Exit::kCrashed && let_go_.contains(name)) {
-    const VmRecord& record = let_go_.at(name);
-    fleet::MonitoredVm dead = monitored(record.spec, record.run_in_fleet());
-    if (const Vm* held = in_namespace(record.netns_cookie);
-        held != nullptr && held->state == State::kReleased)
-      dead.netns = held->netns->descriptor.get();
-    with_.crashes.condemn(dead);
-  } else if (exit == Exit::kCrashed) {
-    with_.crashes.remove(name, exit);
-    with_.crashes.doubt_unregistered();
   } else {
-    forget_if([&](const Vm& vm) { return vm.state == State::kDead && vm.spec.name == name; });
+    const Vm* const released = named(name);
+    const auto former = former_.find(name);
+    if (exit == Exit::kCrashed && former != former_.end()) {
+      fleet::MonitoredVm dead = monitored(former->second.spec, former->second.run_in_fleet());
+      if (released != nullptr && released->netns_cookie == former->second.netns_cookie)
+        dead.netns = released->netns->descriptor.get();
+      with_.crashes.condemn(dead, former->second.departed);
+    } else if (exit == Exit::kCrashed) {
+      with_.crashes.doubt_unregistered();
+    } else {
+      forget_if([&](const Vm& vm) { return vm.state == State::kDead && vm.spec.name == name; });
+    }
+    if (former != former_.end() && (exit == Exit::kCrashed || !former->second.departed)) forget_former(name);
+    if (released != nullptr) apply(*find(released->id), Event::kGiveUp);
   }
-  let_go_.erase(name);
   if (exit == Exit::kCrashed) confirm_unseen_death(name);
 }
 
 void Registry::release(const std::string& name) {
-  let_go_[name] = vm(name).record();
   take_out(vm(name), Exit::kStopped, Event::kRelease);
+}
+
+void Registry::remember(const VmRecord& former) {
+  if (former_.size() >= 2 * kMostVms) forget_former(std::string(former_.begin()->first));
+  VmRecord& kept = former_[former.spec.name] = former;
+  kept.enrolments.clear();
+  with_.records.put(RecordTable::key_of(RecordTable::List::kFormer, kept), kept);
+}
+
+void Registry::forget_former(const std::string& name) {
+  if (const auto former = former_.extract(name))
+    with_.records.erase(RecordTable::key_of(RecordTable::List::kFormer, former.mapped()));
 }
 
 void Registry::note_gone(const std::string& name, uint64_t admission, bool unseen) {
@@ -214,6 +236,8 @@ void Registry::note_gone(const std::string& name, uint64_t admission, bool unsee
 
 void Registry::take_out(Vm& vm, Exit exit, Event event) {
   const std::string name = vm.spec.name;
+  if (event == Event::kRelease || (life::has_departed(vm.state) && exit != Exit::kCrashed))
+    remember(vm.record());
   if (!with_.crashes.remove(name, exit) && exit == Exit::kCrashed && vm.is_here()) event = Event::kDieUnseen;
   if (event == Event::kDieUnseen && (!vm.netns || vms_.size() - members_.size() >= kMostVms))
     event = Event::kEnd;
@@ -271,6 +295,11 @@ void Registry::forget_if(const std::function<bool(const Vm&)>& chosen) {
 }
 
 void Registry::tidy() {
+  for (auto next = former_.begin(); next != former_.end();) {
+    const VmRecord& vm = (next++)->second;
+    if (!with_.crashes.could_condemn(monitored(vm.spec, vm.run_in_fleet())))
+      forget_former(std::string(vm.spec.name));
+  }
   forget_if([](const Vm& vm) {
     return vm.netns ? !is_at_its_path(*vm.netns) : access(vm.spec.netns.c_str(), F_OK) != 0;
   });

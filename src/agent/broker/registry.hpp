@@ -64,7 +64,7 @@ class Registry {
   // Removes the VM, unless it has been admitted again since.
   void note_gone(const std::string& name, uint64_t admission, bool unseen);
   void note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments);
-  // Opens the doors that could not be had, and forgets the removed VMs whose namespaces have gone.
+  // Opens the doors that could not be had, and forgets the removed VMs that can no longer matter.
   void tidy();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
@@ -80,6 +80,7 @@ class Registry {
   [[nodiscard]] Vm* find(VmId id) const;
   // The VM that is registered there, or that a leave has released. Null if there is none.
   [[nodiscard]] const Vm* in_namespace(uint64_t netns_cookie) const;
+  [[nodiscard]] const Vm* named(const std::string& name) const;  // likewise
   [[nodiscard]] std::vector<VmRecord> records() const;
   [[nodiscard]] std::vector<VmRecord> released() const;
 
@@ -111,6 +112,8 @@ class Registry {
   void await_seals(VmId id);
   void roll_back(Vm& vm);
   void take_out(Vm& vm, Exit exit, life::Event event);
+  void remember(const VmRecord& former);
+  void forget_former(const std::string& name);
   void confirm_unseen_death(const std::string& name);
   void forget_if(const std::function<bool(const Vm&)>& chosen);
 
@@ -118,9 +121,9 @@ class Registry {
   std::map<VmId, std::unique_ptr<Vm>> vms_;              // in every state
   Members members_;                                      // an index
   std::map<Ticket, std::shared_ptr<Barrier>> searches_;  // for orphans. Each holds up its VM's departure
-  std::map<std::string, VmRecord> let_go_;  // by a leave, while their crashes may yet be reported
-  uint64_t numbers_ = 0;                    // of VMs, searches and admissions
-  uint64_t last_restored_ = 0;              // a later admission is this worker's own
+  std::map<std::string, VmRecord> former_;               // see Records
+  uint64_t numbers_ = 0;                                 // of VMs, searches and admissions
+  uint64_t last_restored_ = 0;                           // a later admission is this worker's own
   bool is_closed_ = false;
   bool is_in_step_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started

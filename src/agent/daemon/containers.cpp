@@ -82,10 +82,22 @@ bool Containers::has_outlived_holder(const std::string& name) const {
 }
 
 void Containers::note_removal(const std::string& name) {
-  const auto found = registry_.members().find(name);
-  if (found == registry_.members().end() || found->second->enrolments.empty()) return;
+  const Vm* const vm = registry_.named(name);
+  if (vm == nullptr || vm->enrolments.empty()) return;
+  forget_removal(vm->netns_cookie);
   std::erase_if(removed_, std::not_fn(control::is_alive));
-  std::ranges::copy(found->second->enrolments, std::back_inserter(removed_));
+  std::ranges::copy(vm->enrolments, std::back_inserter(removed_));
+}
+
+bool Containers::stays_removed(uint64_t netns_cookie, const std::vector<Enrolment>& enrolments) {
+  const bool stays = std::ranges::any_of(removed_, [&](const Enrolment& each) {
+    return each.netns_cookie == netns_cookie &&
+           std::ranges::count(enrolments, each.holder, &Enrolment::holder) > 0;
+  });
+  if (!stays) return false;
+  forget_removal(netns_cookie);
+  std::ranges::copy(enrolments, std::back_inserter(removed_));
+  return true;
 }
 
 void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie) try {

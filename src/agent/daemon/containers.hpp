@@ -29,6 +29,8 @@ class Containers {
   [[nodiscard]] bool is_removed(uint64_t netns_cookie) const {
     return std::ranges::count(removed_, netns_cookie, &control::Enrolment::netns_cookie) > 0;
   }
+  // Whether one of a removed container's enrolments is among these, which then take their place.
+  bool stays_removed(uint64_t netns_cookie, const std::vector<control::Enrolment>& enrolments);
   // Lets the container's files count again. Returns the enrolments that it had at its removal, if any.
   std::vector<control::Enrolment> forget_removal(uint64_t netns_cookie);
 

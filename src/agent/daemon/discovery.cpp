@@ -30,8 +30,7 @@ base::Descriptor subscribe_to_addresses() {
 
 // The folder's own events come too early: `ip netns add` makes the file first, and mounts on it afterwards.
 Discovery::Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder,
-                     std::string tenant, std::set<uint64_t>& crashed,
-                     std::function<bool(uint64_t)> is_spoken_for)
+                     std::string tenant, std::set<uint64_t>& crashed, IsSpokenFor is_spoken_for)
     : registry_(registry),
       folder_(std::move(folder)),
       tenant_(std::move(tenant)),
@@ -89,7 +88,7 @@ void Discovery::follow(const std::string& name) try {
   const Netns netns(folder_ / name);
   base::Descriptor events = base::in_netns(netns.descriptor.get(), subscribe_to_addresses);
   const bool is_known =
-      is_spoken_for_(netns.cookie) || std::ranges::any_of(registry_.members(), [&](const auto& member) {
+      is_spoken_for_(name, netns.cookie) || std::ranges::any_of(registry_.members(), [&](const auto& member) {
         return member.first == name || member.second->netns_cookie == netns.cookie;
       });
   const control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()),

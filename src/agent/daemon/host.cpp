@@ -11,6 +11,7 @@
 #include "base/log.hpp"
 #include "base/standstill.hpp"
 #include "control/fields.hpp"
+#include "control/places.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
@@ -87,6 +88,24 @@ std::map<std::string, std::string> files_to_publish(const Invocation& invocation
 
 Host::Respond responder(Server::Reply reply) {
   return [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
+}
+
+Host::Respond adding(const json& more, Host::Respond respond) {
+  return [more = more.get<json::object_t>(), respond = std::move(respond)](const auto& result) {
+    respond([&] {
+      json whole = result();
+      whole.update(more);
+      return whole;
+    });
+  };
+}
+
+// For the answer to an `add` that has got its tenant by the VM's name. Empty if there was no doubt.
+std::string warning_of_doubt(const Grant& earlier, const std::string& tenant) {
+  if (earlier.tenant == tenant) return "";
+  log::warning("tenant_in_doubt", {{"name", earlier.name}, {"tenants", json::array({earlier.tenant, ""})}});
+  return fmt::format("an earlier {} had the tenant {}, so this one is in a tenant of its own: give --tenant",
+                     earlier.name, earlier.tenant);
 }
 
 }  // namespace
@@ -195,9 +214,11 @@ void Host::find_vms() {
   admit_waiting_containers();
   if (settings_.discovery_enabled && !discovery_)
     discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant,
-                       records_.crashed_namespaces, [this](uint64_t cookie) {
+                       records_.crashed_namespaces, [this](const std::string& name, uint64_t cookie) {
                          const Order* const order = orders_.with_tenant(cookie);
                          if (order != nullptr) return order->tenant != settings_.discovery_tenant;
+                         const Grant* const grant = orders_.grant_of(name);
+                         if (grant != nullptr && grant->tenant != settings_.discovery_tenant) return true;
                          return containers_.is_removed(cookie) || containers_.has_chosen_tenant(cookie);
                        });
 }
@@ -365,7 +386,7 @@ void Host::begin(const json& request, const Server::Reply& reply) {
                request.at("version").dump());
   }
   const std::string command = request.at("command");
-  if (obey_for_qemu(machines_, broker_, request, responder(reply))) return;
+  if (obey_for_machine(request, responder(reply))) return;
   if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
   if (checkpoints_.obey(command, request, responder(reply))) return;
   if (command == "reload") return handlers_.reload(responder(reply));
@@ -379,39 +400,86 @@ void Host::begin(const json& request, const Server::Reply& reply) {
   request.value("fresh", false) ? meter_.catch_up(answer) : answer();
 }
 
+// A VM that still runs in another namespace has the name, and the registry refuses a second.
+std::optional<std::string> Host::tenant_by_name(const std::string& name, bool arrives) const {
+  const Grant* const grant = orders_.grant_of(name);
+  const Vm* const other = registry_.named(name);
+  if (grant == nullptr || (other != nullptr && other->is_here() && other->netns &&
+                           Netns::reopen(other->spec.netns, other->netns_cookie)))
+    return std::nullopt;
+  if (arrives || !grant->has_stopped) return grant->tenant;
+  return control::tenant_of_its_own(std::to_string(grant->noted));
+}
+
+bool Host::obey_for_machine(json request, const Respond& respond) {
+  const std::string command = request.at("command");
+  const std::string name = request.value("name", "");
+  const bool is_known = machines_.all().contains(name);
+  const bool stops = command == "remove" && !request.value("crashed", false);
+  if ((command != "add" && command != "arrive" && !stops) || !(is_known || request.contains("qemu")))
+    return obey_for_qemu(machines_, broker_, request, respond);
+  json more = json::object();
+  if (const auto tenant = tenant_by_name(name, false);
+      tenant && !is_known && request.value("keeps_tenant", false)) {
+    request["tenant"] = *tenant;
+    more["warning"] = warning_of_doubt(*orders_.grant_of(name), *tenant);
+  }
+  return obey_for_qemu(machines_, broker_, request, adding(more, [=, this](const auto& result) {
+                         const Vm* const vm = registry_.named(name);
+                         if (vm != nullptr && vm->supplier != nullptr) orders_.note(vm->record(), true);
+                         if (vm == nullptr && stops) orders_.note_removal(name, false);
+                         respond(result);
+                       }));
+}
+
 // A runtime, the CNI plugin and a service's drop-in register by themselves, and yield to the operator.
 json Host::add(const json& request, Registry::Entrance entrance) {
   const bool is_containers = request.contains("container");
   const bool is_automatic = is_containers || request.value("automatic", false);
   auto enrolments = request.value("enrolments", std::vector<control::Enrolment>());
-  // Only a new container or attachment registers a VM that the operator has removed.
-  if (request.value("withdraws", false) && containers_.is_removed(request.at("container")))
+  if (is_containers && containers_.stays_removed(request["container"], enrolments)) {
+    save_own_records();
     return {{"incarnation", 0}};
-  if (is_containers) containers_.forget_removal(request["container"]);
+  }
   // A container's file registers it when the leave is undone.
-  if (records_.adjustments.has_left && is_automatic && !registry_.members().contains(request.at("name")))
+  if (records_.adjustments.has_left && is_automatic && !registry_.members().contains(request.at("name"))) {
+    if (is_containers) containers_.forget_removal(request["container"]);
+    save_own_records();
     return {{"incarnation", 0}};
+  }
   check_namespace(request);
   check_range<int>(request, "pid");
   check_range<uint64_t>(request, "incarnation");
   auto spec = request.get<control::VmSpec>();
   const uint64_t cookie = Netns(spec.netns).cookie;
+  if (is_automatic && !is_containers && orders_.is_removed(cookie)) return {{"incarnation", 0}};
   const Vm* const earlier = registry_.in_namespace(cookie);
-  const bool keeps_tenant = request.value("keeps_tenant", !request.contains("tenant"));
+  json answer;
+  bool keeps_tenant = request.value("keeps_tenant", !request.contains("tenant"));
   if (keeps_tenant) {
     const Order* const order = orders_.with_tenant(cookie);
     const auto removed =
         std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
     if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
-    if (order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name))
-      spec.tenant = order->tenant;
+    const bool is_ordered =
+        order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name);
+    if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
+    const bool is_unknown =
+        !is_automatic && !is_ordered && earlier == nullptr && !containers_.is_removed(cookie);
+    const bool arrives = entrance == Registry::Entrance::kArrived;
+    if (const auto tenant = is_unknown ? tenant_by_name(spec.name, arrives) : std::nullopt) {
+      spec.tenant = *tenant;
+      keeps_tenant = false;
+      answer["warning"] = warning_of_doubt(*orders_.grant_of(spec.name), *tenant);
+    }
   }
   if (is_containers) {
     orders_.amend(spec, cookie, enrolments);
   } else if (earlier != nullptr) {
     enrolments = earlier->enrolments;
   }
+  if (is_automatic && !is_containers) orders_.amend(spec, cookie);
   if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
   checkpoints_.note_registration(spec, request);
   if (is_containers) {
@@ -426,7 +494,9 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   const Vm& added = registry_.vm(spec.name);
   if (!is_automatic) orders_.note(added.record(), !keeps_tenant);
   save_own_records();
-  return {{"incarnation", added.spec.incarnation}, {"departed", added.is_away()}};
+  answer["incarnation"] = added.spec.incarnation;
+  answer["departed"] = added.is_away();
+  return answer;
 }
 
 void Host::remove(const json& request) {
@@ -439,13 +509,17 @@ void Host::remove(const json& request) {
   if (request.value("as_holder", false) && containers_.has_outlived_holder(name)) return;
   if (!request.contains("container")) {
     containers_.note_removal(name);
+    orders_.note_removal(name, exit != kStopped);
   } else if (request.value("enrolments", json::array()).empty()) {
     containers_.forget_removal(request["container"]);
-    if (exit != kDisconnected) orders_.end_with_containers(request["container"], {});
+    exit == kDisconnected ? orders_.lapse(request["container"])
+                          : orders_.end_with_containers(request["container"], {});
   }
   if (discovery_) discovery_->note_removal(name);
   if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name);
   save_own_records();
+  const Vm* const vm = registry_.named(name);
+  if (vm != nullptr && request.value("container", vm->netns_cookie) != vm->netns_cookie) return;
   registry_.remove(name, exit);
 }
 
@@ -466,8 +540,11 @@ json Host::obey(const std::string& command, const json& request) {
     }
     return add(request, command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived);
   }
-  if (command == "note_enrolments")
+  if (command == "note_enrolments") {
+    if (containers_.stays_removed(request.value("container", uint64_t{0}), request.at("enrolments")))
+      save_own_records();
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
+  }
   if (command == "recall_holders") return containers_.holders_on(request.at("network"));
   if (command == "recall_enrolments")
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));

@@ -72,6 +72,9 @@ class Host {
   void save_own_records();
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   nlohmann::json add(const nlohmann::json& request, Registry::Entrance entrance);
+  // The tenant of a VM that is added with none, if its name decides that.
+  [[nodiscard]] std::optional<std::string> tenant_by_name(const std::string& name, bool arrives) const;
+  bool obey_for_machine(nlohmann::json request, const Respond& respond);
   void remove(const nlohmann::json& request);
   void find_vms();
   void note_gone(const std::string& name, uint64_t admission, bool unseen);

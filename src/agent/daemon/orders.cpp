@@ -1,16 +1,47 @@
 #include "agent/daemon/orders.hpp"
 
+#include "base/log.hpp"
+#include "control/places.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
 namespace {
 
+using control::Enrolment;
 using control::without;
+using Names = std::vector<std::string>;
 
-std::vector<std::string> holders_of(const std::vector<control::Enrolment>& enrolments) {
-  std::vector<std::string> holders;
-  std::ranges::transform(enrolments, std::back_inserter(holders), &control::Enrolment::holder);
+constexpr size_t kMostEndedGrants = 1024;
+
+Names holders_of(const Orders::Enrolments& enrolments) {
+  Names holders;
+  std::ranges::transform(enrolments, std::back_inserter(holders), &Enrolment::holder);
   return holders;
+}
+
+// A runtime's holder is ROOT:ID, and the plugin's is ID/INTERFACE.
+Names ids_of(Names holders) {
+  for (std::string& holder : holders) {
+    const size_t colon = holder.rfind(':');
+    holder = colon != std::string::npos ? holder.substr(colon + 1) : holder.substr(0, holder.rfind('/'));
+  }
+  return holders;
+}
+
+// Empty if there is none.
+std::string common_id(const Names& holders, const Orders::Enrolments& enrolments) {
+  const Names ids = ids_of(holders);
+  const auto found = std::ranges::find_first_of(ids, ids_of(holders_of(enrolments)));
+  return found != ids.end() ? *found : "";
+}
+
+bool is_hosts(const std::string& netns) {
+  std::error_code absent;
+  return std::filesystem::equivalent(netns, "/proc/1/ns/net", absent);
+}
+
+Names addresses_in(const std::string& netns) {
+  return sockets::addresses_of_netns(sockets::open_netns(netns).get());
 }
 
 }  // namespace
@@ -19,6 +50,7 @@ std::vector<std::string> holders_of(const std::vector<control::Enrolment>& enrol
 Orders::Orders(RecordTable& table, const Registry& registry, const Records& stored)
     : table_(table), registry_(registry) {
   for (const Order& order : stored.orders) orders_[order.netns_cookie] = order;
+  for (const Grant& grant : stored.grants) grants_[RecordTable::key_of(grant)] = grant;
   if (stored.has_orders) return;
   living_ = stored.vms.size() + stored.released.size();
   for (const auto* list : {&stored.vms, &stored.released}) {
@@ -32,23 +64,67 @@ Orders::Orders(RecordTable& table, const Registry& registry, const Records& stor
 
 void Orders::note(const VmRecord& vm, bool names_tenant) {
   const bool had_tenant = with_tenant(vm.netns_cookie) != nullptr;
+  if (names_tenant || (had_tenant && vm.enrolments.empty())) note_grant(vm);
+  if (vm.netns_cookie == 0) return;  // it has a kernel of its own
   Order order{vm.netns_cookie, vm.spec.netns, vm.spec.name, names_tenant || had_tenant, vm.spec.tenant};
+  Names automatic = vm.spec.addresses;
   if (!vm.enrolments.empty()) {
     order.holders = holders_of(vm.enrolments);
-    order.added = without(vm.spec.addresses, vm.enrolments[0].vm.addresses);
-    order.dropped = without(vm.enrolments[0].vm.addresses, vm.spec.addresses);
     order.pid = vm.spec.pid;
+    automatic = vm.enrolments[0].vm.addresses;
+  } else if (registry_.members().contains(vm.spec.name) && is_hosts(vm.spec.netns)) {
+    automatic = addresses_in(vm.spec.netns);
   } else if (!order.has_tenant || order.tenant.empty()) {
     return erase(vm.netns_cookie);
   }
+  order.added = without(vm.spec.addresses, automatic);
+  order.dropped = without(automatic, vm.spec.addresses);
   put(order);
   forget_ended();
 }
 
-void Orders::end_with_containers(uint64_t netns_cookie, const std::vector<control::Enrolment>& living) {
+void Orders::note_grant(const VmRecord& vm) {
+  const std::string given = vm.enrolments.empty() ? "" : vm.enrolments[0].vm.tenant;
+  const bool is_default = vm.spec.tenant == given;
+  const Grant grant{vm.spec.name, vm.spec.tenant, holders_of(vm.enrolments), given};
+  const Grant* const known = vm.enrolments.empty() ? grant_of(vm.spec.name) : nullptr;
+  if (known != nullptr && known->tenant == grant.tenant && !known->has_stopped) return;
+  erase_grants([&](const Grant& each) {
+    return !common_id(each.holders, vm.enrolments).empty() ||
+           (is_default && each.name == vm.spec.name && each.holders.empty() == vm.enrolments.empty());
+  });
+  if (!is_default) put(grant);
+}
+
+void Orders::note_removal(const std::string& name, bool has_crashed) {
+  const Vm* const vm = registry_.named(name);
+  if (vm != nullptr && !vm->enrolments.empty()) return;
+  if (const Grant* const known = grant_of(name); known != nullptr && !has_crashed) {
+    Grant grant = *known;
+    grant.has_stopped = true;
+    put(grant);
+  }
+  if (vm == nullptr) return;
+  const auto found = orders_.find(vm->netns_cookie);
+  if (found == orders_.end() && !is_hosts(vm->spec.netns)) return;
+  Order order =
+      found != orders_.end() ? found->second : Order{vm->netns_cookie, vm->spec.netns, name, false, ""};
+  order.has_lapsed = true;
+  put(order);
+}
+
+void Orders::lapse(uint64_t netns_cookie) {
+  const auto found = orders_.find(netns_cookie);
+  if (found == orders_.end() || found->second.holders.empty()) return;
+  Order order = found->second;
+  order.has_lapsed = true;
+  put(order);
+}
+
+void Orders::end_with_containers(uint64_t netns_cookie, const Enrolments& living) {
   const auto found = orders_.find(netns_cookie);
   if (found == orders_.end()) return;
-  const std::vector<std::string>& holders = found->second.holders;
+  const Names& holders = found->second.holders;
   if (!holders.empty() && without(holders, holders_of(living)) == holders) erase(netns_cookie);
 }
 
@@ -57,16 +133,62 @@ const Order* Orders::with_tenant(uint64_t netns_cookie) const {
   return found != orders_.end() && found->second.has_tenant ? &found->second : nullptr;
 }
 
-void Orders::amend(control::VmSpec& container, uint64_t netns_cookie,
-                   const std::vector<control::Enrolment>& enrolments) {
+const Grant* Orders::grant_of(const std::string& name) const {
+  const auto found = grants_.find(RecordTable::key_of(Grant{name}));
+  return found != grants_.end() ? &found->second : nullptr;
+}
+
+bool Orders::is_removed(uint64_t netns_cookie) const {
+  return orders_.contains(netns_cookie) && orders_.at(netns_cookie).has_lapsed;
+}
+
+// Only an engine's random id is never used again. A container that merely has the name of an earlier one may
+// have been made anew in its place, or be another.
+void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments) {
+  constexpr size_t kRandomIdSize = 64;
+  const bool has_chosen = std::ranges::any_of(enrolments, &Enrolment::chose_tenant);
+  std::set<std::string> tenants;
+  bool has_namesake = false;
+  for (const auto& [key, each] : grants_) {
+    if (each.holders.empty()) continue;
+    const std::string id = common_id(each.holders, enrolments);
+    const bool is_alike = each.given == container.tenant;
+    if (id.size() == kRandomIdSize || (!id.empty() && is_alike)) tenants.insert(each.tenant);
+    has_namesake |= is_alike && !has_chosen && each.name == container.name;
+  }
+  const std::string own = control::tenant_of_its_own(std::to_string(netns_cookie));
+  const Order* const earlier = with_tenant(netns_cookie);
+  if (tenants.empty() && !has_namesake) {
+    if (earlier != nullptr && has_chosen && earlier->tenant == own) erase(netns_cookie);
+    return;
+  }
+  if (tenants.size() != 1 && earlier == nullptr) log::warning("tenant_in_doubt", {{"name", container.name}});
+  put(Order{.netns_cookie = netns_cookie,
+            .netns = container.netns,
+            .name = container.name,
+            .has_tenant = true,
+            .tenant = tenants.size() == 1 ? *tenants.begin() : own,
+            .holders = holders_of(enrolments),
+            .is_inherited = true});
+  forget_ended();
+}
+
+void Orders::amend(control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments) {
+  if (!enrolments.empty()) {
+    if (is_removed(netns_cookie) && common_id(orders_.at(netns_cookie).holders, enrolments).empty())
+      erase(netns_cookie);
+    if (!orders_.contains(netns_cookie) || orders_.at(netns_cookie).is_inherited)
+      inherit(container, netns_cookie, enrolments);
+  }
   if (!orders_.contains(netns_cookie)) return;
   Order order = orders_.at(netns_cookie);
   if (order.has_tenant) container.tenant = order.tenant;
   // A runtime registers lost addresses by themselves, in order to end them.
   if (enrolments.empty()) return;
-  const std::vector<std::string>& enrolled = enrolments[0].vm.addresses;
+  const Names& enrolled = enrolments[0].vm.addresses;
   if (!without(container.addresses, enrolled).empty()) return;
   if (!order.holders.empty()) order.holders = holders_of(enrolments);
+  order.has_lapsed = false;
   order.netns = container.netns;
   order.added = without(order.added, enrolled);
   order.dropped = without(order.dropped, without(order.dropped, enrolled));
@@ -82,13 +204,45 @@ void Orders::amend(control::VmSpec& container, uint64_t netns_cookie,
   std::ranges::copy(order.added, std::back_inserter(container.addresses));
 }
 
+void Orders::amend(control::VmSpec& host, uint64_t netns_cookie) const {
+  if (!orders_.contains(netns_cookie)) return;
+  const Order& order = orders_.at(netns_cookie);
+  host.addresses = without(host.addresses, order.dropped);
+  std::ranges::copy(without(order.added, host.addresses), std::back_inserter(host.addresses));
+}
+
 void Orders::put(const Order& order) {
   orders_[order.netns_cookie] = order;
   table_.put(RecordTable::key_of_order(order.netns_cookie), order);
 }
 
+void Orders::put(const Grant& grant) {
+  const std::string key = RecordTable::key_of(grant);
+  Grant& kept = grants_[key] = grant;
+  kept.noted = Clock::now().time_since_epoch().count();
+  table_.put(key, kept);
+  if (grants_.size() <= registry_.members().size() + kMostEndedGrants) return;
+  const auto oldest = std::ranges::min_element(grants_, {}, [this](const auto& entry) {
+    const Grant& each = entry.second;
+    const auto vm = registry_.members().find(each.name);
+    const bool runs = vm != registry_.members().end() &&
+                      (each.holders.empty() || !common_id(each.holders, vm->second->enrolments).empty());
+    return std::pair(runs, each.noted);
+  });
+  table_.erase(oldest->first);
+  grants_.erase(oldest);
+}
+
 void Orders::erase(uint64_t netns_cookie) {
   if (orders_.erase(netns_cookie) != 0) table_.erase(RecordTable::key_of_order(netns_cookie));
+}
+
+void Orders::erase_grants(const std::function<bool(const Grant&)>& chosen) {
+  std::erase_if(grants_, [&](const auto& entry) {
+    if (!chosen(entry.second)) return false;
+    table_.erase(entry.first);
+    return true;
+  });
 }
 
 // Cookies are never used again, so an old order does no harm. A living namespace may be between two paths.

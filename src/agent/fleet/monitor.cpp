@@ -218,6 +218,7 @@ void CrashMonitor::tick() {
   }
   if (base::is_ready(own_addresses_)) node_.set_own_addresses(own_addresses_.get());
   give_up_unclaimed(steady_now());
+  withdraw_doubts(steady_now());
   const bool was_overloaded = node_.is_overloaded();
   node_.tick(steady_now());
   if (node_.is_overloaded() && !was_overloaded) log::warning("fleet_overloaded", {});

@@ -75,11 +75,12 @@ class CrashMonitor {
   void await_restore(const std::string& name, Time limit);
   // The records of such VMs, on any host.
   [[nodiscard]] std::vector<AddressRecord> awaited() const;
-  // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched. A
-  // crash still counts for one that has departed and been removed, while no other host has announced it.
+  // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
   bool remove(const std::string& name, Exit exit);
-  // The VM was removed while it ran on here, and has crashed since. `netns` may be -1.
-  void condemn(const MonitoredVm& vm);
+  // The VM was removed while it ran on, and has crashed since. That counts while no other host has announced
+  // it. `netns` may be -1.
+  void condemn(const MonitoredVm& vm, bool had_departed);
+  [[nodiscard]] bool could_condemn(const MonitoredVm& vm) const;
   // For a crash of a VM that nobody knows by name. The fleet may have runs on this host that an earlier agent
   // registered with no process. Each is presumed dead unless it answers.
   void doubt_unregistered();
@@ -123,7 +124,7 @@ class CrashMonitor {
   void add(const MonitoredVm& vm, Arrival arrival, bool departed);
   void run();
   std::vector<AddressRecord> hosted(const Resident& vm);
-  std::vector<AddressKey> let_go(const Resident& vm);
+  void withdraw_doubts(Time now);
   void note_heard_alone(const AddressKey& peer, Time heard);
   void commit();
   void receive();
@@ -148,8 +149,9 @@ class CrashMonitor {
   Strangers strangers_;
   Store store_;
   std::map<std::string, WatchedVm> vms_;
-  std::map<std::string, bool> ended_;     // those whose processes have, and whether unseen, until reported
-  std::map<std::string, Resident> left_;  // departed and removed, until another host announces them
+  // Those whose processes have ended, and whether unseen, until that is reported.
+  std::map<std::string, bool> ended_;
+  std::map<AddressKey, AddressRecord> doubted_;  // as they were before `doubt_unregistered`
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   std::set<AddressKey> awaited_;

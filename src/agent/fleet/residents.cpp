@@ -83,7 +83,6 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
                    is_host};
   if (departed) node_.depart(resident, steady_now());
   ended_.erase(vm.name);
-  left_.erase(vm.name);
   if (arrival == Arrival::kRestored) return;
   sweeper_.note_arrival(vm.name, left_by);  // it may have missed rulings on its way here
   commit();
@@ -175,12 +174,6 @@ void CrashMonitor::index_if_awaited(const AddressKey& key) {
 bool CrashMonitor::remove(const std::string& name, Exit exit) {
   const std::lock_guard lock(mutex_);
   const auto removed = vms_.extract(name);
-  if (!removed && exit == Exit::kCrashed && left_.contains(name)) {
-    for (const AddressKey& key : let_go(left_.at(name)))
-      node_.directory().revise(key, VmFate::kDead, steady_now());
-    for (const AddressRecord& record : hosted(left_.at(name))) node_.process_ended(record, steady_now());
-    commit();
-  }
   if (!removed) return false;
   LocalVm& vm = removed.mapped();
   ended_.erase(name);
@@ -202,30 +195,44 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
     node_.directory().end(vm.resident, VmFate::kDead, steady_now());
   } else if (exit == Exit::kEnded) {
     for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
-    if (identity_.alone) left_[name] = vm.resident;
   } else if (!vm.departed || (identity_.alone && !is_awaited)) {
     node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
-  } else {
-    left_[name] = vm.resident;
   }
   commit();
   asio::post(loop_, [this] { watch_anchors(); });
   return true;
 }
 
-void CrashMonitor::condemn(const MonitoredVm& vm) {
+void CrashMonitor::condemn(const MonitoredVm& vm, bool had_departed) {
   const std::lock_guard lock(mutex_);
+  const std::vector<AddressKey> keys = keys_of(vm);
   bool was_here = false;
-  for (const AddressKey& key : keys_of(vm)) {
-    const AddressRecord* known = node_.directory().find(key);
-    if (known == nullptr || known->incarnation != vm.incarnation || known->fate != VmFate::kRemoved ||
-        known->host.boot != identity_.self.boot)
+  for (const Directory::Dossier* known : node_.directory().on_host(identity_.self.endpoint.address)) {
+    const AddressRecord record = known->record;
+    const bool is_link_local = record.key.tenant == hash_of(vm.tenant) && record.key.address.is_link_local();
+    if (record.incarnation != vm.incarnation || record.host.boot != identity_.self.boot ||
+        (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;
-    node_.directory().revise(key, VmFate::kDead, steady_now());
-    was_here = true;
+    // In a fleet, one that has departed and been given up may be any host's.
+    const bool is_let_go = record.fate == VmFate::kRemoved || record.anchor == kVanished;
+    if (is_let_go && (!had_departed || identity_.alone)) {
+      node_.directory().revise(record.key, VmFate::kDead, steady_now());
+      was_here = !had_departed;
+    } else if (had_departed && record.fate == VmFate::kRunning) {
+      node_.process_ended(record, steady_now());
+    }
   }
   if (was_here && vm.netns >= 0) silence_unwatched(vm, kForever);
   commit();
+}
+
+bool CrashMonitor::could_condemn(const MonitoredVm& vm) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+    const AddressRecord* known = node_.directory().find(key);
+    return known != nullptr && known->incarnation == vm.incarnation && !known->is_seen_death() &&
+           known->host.boot == identity_.self.boot;
+  });
 }
 
 void CrashMonitor::doubt_unregistered() {
@@ -234,8 +241,10 @@ void CrashMonitor::doubt_unregistered() {
   for (const auto& [name, vm] : vms_) registered.insert(vm.resident.incarnation);
   for (const AddressRecord& record : node_.directory().hosted()) {
     if (record.key.tenant != kHostsTenant && record.anchor == Anchor() &&
-        !registered.contains(record.incarnation) && !node_.directory().dossier(record.key)->departed)
+        !registered.contains(record.incarnation) && !node_.directory().dossier(record.key)->departed) {
+      doubted_[record.key] = record;
       node_.directory().give_up_for_dead({{record.key}, record.incarnation, {}}, steady_now());
+    }
   }
   commit();
 }
@@ -298,15 +307,17 @@ std::vector<AddressRecord> CrashMonitor::hosted(const Resident& vm) {
   return records;
 }
 
-// With no fleet, its addresses that have left this host and are not known to be dead.
-std::vector<AddressKey> CrashMonitor::let_go(const Resident& vm) {
-  std::vector<AddressKey> keys;
-  std::ranges::copy_if(vm.keys, std::back_inserter(keys), [&](const AddressKey& key) {
-    const AddressRecord* known = node_.directory().find(key);
-    return identity_.alone && known != nullptr && known->incarnation == vm.incarnation &&
-           (known->fate == VmFate::kRemoved || known->anchor == kVanished);
+// The report was not of a VM that goes on answering.
+void CrashMonitor::withdraw_doubts(Time now) {
+  std::erase_if(doubted_, [&](const auto& entry) {
+    const Directory::Dossier* known = node_.directory().dossier(entry.first);
+    if (known == nullptr || known->record.version != entry.second.version + 1) return true;
+    if (known->heard < known->record.since + kShortCut) return false;
+    AddressRecord record = entry.second;
+    record.version = known->record.version + 1;
+    node_.learn(record, now);
+    return true;
   });
-  return keys;
 }
 
 // With no fleet nobody can announce a migrated VM, so one that goes on answering has arrived.
@@ -364,9 +375,6 @@ void CrashMonitor::note_end(const Anchor& anchor) {
 }
 
 void CrashMonitor::give_up_unclaimed(Time now) {
-  std::erase_if(left_, [this](const auto& entry) {
-    return hosted(entry.second).empty() && let_go(entry.second).empty();
-  });
   const auto earlier = std::exchange(unclaimed_, {});
   for (const AddressRecord& record : node_.departures()) {
     const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {

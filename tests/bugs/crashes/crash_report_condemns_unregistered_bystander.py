@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After an agent has lost its state, a crash report for any unknown name leaves each VM that has no `--pid` presumed dead until it is added again. A pause of such a VM then resets its connections.
-# Harm: reset
-# Rank: 80
-# Why: The fleet's records have no names, and only an `add` takes a presumption back.
+# Status: fixed
 """An agent has started afresh, and hears of another VM's crash. A healthy VM that has yet to be added again answers the
 doubts. When it is paused later, its partner is reset.
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: On a host with no fleet, a reload makes the agent forget a departed VM whose process has ended, so a later report of its crash resets nothing.
-# Harm: delay
-# Rank: 57
+# Status: fixed
 """A host has no fleet. A departed VM's process ends, and it goes on answering. The agent is reloaded, and then the VM dies and
 is reported as crashed. Its partner gets no error.
 

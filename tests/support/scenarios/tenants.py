@@ -6,11 +6,11 @@ from pathlib import Path
 from rig.commands import NEARWIRE, run
 
 
-def plugin(host, command, vm, network="front", address=None, tenant="shop"):
+def plugin(host, command, vm, network="front", address=None, tenant="shop", container=None):
     """Calls the plugin for a VM and host of rig.namespaces."""
     result = {"ips": [{"address": f"{address or vm.address}/24"}]}
     settings = {"cniVersion": "1.0.0", "name": network, "tenant": tenant, "stateDir": str(host.state)}
-    variables = {"CNI_COMMAND": command, "CNI_CONTAINERID": vm.name, "CNI_IFNAME": network}
+    variables = {"CNI_COMMAND": command, "CNI_CONTAINERID": container or vm.name, "CNI_IFNAME": network}
     variables |= {"CNI_NETNS": vm.netns, "CNI_ARGS": f"K8S_POD_NAME={vm.name}"}
     program = Path(NEARWIRE).parent.parent / "lib/cni/nearwire"
     run(program, input=json.dumps(settings | {"prevResult": result}), env=variables)
