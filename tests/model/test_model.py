@@ -12,6 +12,7 @@ SIZES = {
     "switch": f"BYTES={5 if LONG else 3}",
     "pairing": f"DISTURBANCES={5 if LONG else 3}",
     "rerouting": f"BYTES={4 if LONG else 3}",
+    "rewriter": f"BYTES={5 if LONG else 3}",
 }
 
 
@@ -44,8 +45,9 @@ def test_no_state_breaks_a_promise(tmp_path, model):
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
 
 
-def test_no_socket_map_lets_the_ring_overtake(tmp_path):
-    output = search(tmp_path, "rerouting", deadlocks=False)
+@pytest.mark.parametrize("model", ["rerouting", "rewriter"])
+def test_no_socket_map_or_rewriter_lets_the_ring_overtake(tmp_path, model):
+    output = search(tmp_path, model, deadlocks=False)
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
 
 
@@ -69,6 +71,8 @@ def test_no_socket_map_lets_the_ring_overtake(tmp_path):
         (["rerouting"], "NO_LOOK_AT_RECEIVED", "assertion violated"),
         (["rerouting"], "NO_LOOK_AT_QUEUE", "assertion violated"),
         (["rerouting"], "CANCELLING_MAP_LEAVES", "assertion violated"),
+        (["rewriter"], "NO_WAIT_FOR_ACKNOWLEDGEMENT", "assertion violated"),
+        (["rewriter"], "NO_LOOK_AT_FIRST_BYTE", "assertion violated"),
         (["pairing"], "NO_COOKIE_CHECK", "assertion violated"),
         (["pairing"], "ENABLE_BEFORE_MAPPED", "assertion violated"),
         (["pairing"], "PAIR_WHILE_DEPARTING", "assertion violated"),

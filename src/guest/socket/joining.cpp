@@ -121,7 +121,7 @@ void open_incoming(Socket& socket) {
 void open_outgoing(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (!socket.is(State::kRing)) return;
-  if (tcp.calls == 0 && !tcp.is_confirmed) tcp.known ? look_for_map(socket) : learn_sent(socket);
+  if (tcp.calls == 0 && !tcp.is_confirmed) tcp.known ? look_after_write(socket) : learn_sent(socket);
   // The reader compares the counts modulo 2^32.
   const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
   can_tell ? socket.out.ring.publish_sent(tcp.bytes + socket.tcp_under_way)
@@ -172,6 +172,7 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.in.ring = {mapping.view, socket.incoming(slot)};
   socket.out.ring = {mapping.view, socket.outgoing(slot)};
   socket.in.tcp.forget();
+  socket.in.is_run_proved.store(false);
   socket.out.tcp.forget();
   socket.kernel_news = {};
   forget_doubt(socket);  // the peer offers only once it has read its last ring

@@ -124,6 +124,7 @@ class Reception {
     const channel::Ring& incoming = socket_.incoming(*slot_);
     if (socket_.has(Fact::kRingIsNonsense) || !socket_.in.ring.collect()) return Next::kEndForNonsense;
     if (socket_.in.ring.unread() > 0) {
+      if (!prove_run(socket_)) return Next::kEndForNonsense;
       // A ring is read by copying its bytes and then claiming them, and a pipe could not give back those that
       // are frozen in between.
       if (channel::is_frozen(incoming) || transfer_.consumes) return Next::kSave;

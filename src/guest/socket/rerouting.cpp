@@ -3,6 +3,8 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/joining.hpp"
 #include "protocol/wire/socket_map.hpp"
@@ -30,6 +32,46 @@ bool give_up_rings(Socket& socket) {
   return false;
 }
 
+void look_for_map(Socket& socket) {
+  if (is_in_map(socket.descriptor)) give_up_rings(socket);
+}
+
+// A writer announces each write to TCP first, until the ring is sealed. This needs no turn.
+bool has_unannounced_bytes(const Socket& socket) {
+  const channel::Ring& ring = socket.in.ring.ring();
+  const uint32_t taken = ring.tcp_taken.load();
+  return is_running(ring) && has_bytes_or_end(socket.descriptor) &&
+         queued_bytes(socket.descriptor, FIONREAD) > 0 && is_running(ring) && ring.tcp_taken.load() == taken;
+}
+
+// No time namespace shifts these clocks.
+int64_t milliseconds_by(clockid_t clock) {
+  timespec now{};
+  sys(SYS_clock_gettime, clock, &now);
+  return now.tv_sec * 1000 + now.tv_nsec / kMillisecond;
+}
+
+// Between runs, these bits of the ring's stamp hold the millisecond at which the reader found its kernel's
+// queue empty. As a part of the stamp they are worth less than a millisecond.
+constexpr uint64_t kLookBits = (1 << 20) - 1;
+
+void note_look(channel::Ring& ring) {
+  ring.stamp.store_release((ring.stamp.load() & ~kLookBits) | (milliseconds_by(CLOCK_REALTIME) & kLookBits));
+}
+
+// Such bytes may wait in the kernel of a reader that has made no call since. To stay on TCP then saves the
+// connection, which `prove_run` could only end. `now` is by the coarse clock, from before `info` was read, so
+// an acknowledgement never seems later than it was.
+bool was_acknowledged_after_look(const channel::Ring& ring, const tcp_info& info, int64_t now) {
+  // A reader that has written since has looked again.
+  if (info.tcpi_last_ack_recv >= info.tcpi_last_data_recv) return false;
+  // The last acknowledgement may only answer a probe. The smoothed round trip is over an eighth of the last.
+  const int64_t longest_trip = info.tcpi_rtt * int64_t{8} / 1000;
+  const auto age = std::max<int64_t>(info.tcpi_last_ack_recv, info.tcpi_last_data_sent - longest_trip);
+  const int64_t drift = 1 + age / 1000;
+  return ((now - age - drift - ring.stamp.load()) & kLookBits) < kLookBits / 2;
+}
+
 }  // namespace
 
 bool is_rerouted(const Socket& socket) {
@@ -51,6 +93,11 @@ bool confirm_taken(Socket& socket) {
     const uint32_t ahead = tcp.bytes - (published - 1);
     if (ahead != 0) return ahead < kMostAdded && give_up_rings(socket);
   }
+  socket.in.is_run_proved.store(tcp.bytes == 0);
+  if (tcp.bytes != 0) {
+    set_option(socket.descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
+    if (!socket.mapping->joins_two_kernels) note_look(socket.in.ring.ring());
+  }
   tcp_info info{};
   if (!get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
       static_cast<uint32_t>(info.tcpi_bytes_received) != socket.flow.rerouting.taken_origin + tcp.bytes ||
@@ -63,14 +110,26 @@ bool confirm_taken(Socket& socket) {
 bool confirm_sent(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (tcp.is_confirmed) return true;
+  const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
+  const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
   if (!queue) return false;
   const bool adds_up = sequence_sent(*queue) == socket.flow.rerouting.sent_origin + tcp.bytes;
-  return tcp.is_confirmed = (adds_up && !is_in_map(socket.descriptor)) || give_up_rings(socket);
+  if (!adds_up || is_in_map(socket.descriptor)) return give_up_rings(socket);
+  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now)) return false;
+  return tcp.is_confirmed = queue->length == 0;
 }
 
-void look_for_map(Socket& socket) {
-  if (is_in_map(socket.descriptor)) give_up_rings(socket);
+bool prove_run(Socket& socket) {
+  if (socket.in.is_run_proved.load()) return true;
+  if (has_unannounced_bytes(socket)) return socket.note(Fact::kRingIsNonsense), false;
+  socket.in.is_run_proved.store(socket.in.tcp.known);
+  return true;
+}
+
+void look_after_write(Socket& socket) {
+  look_for_map(socket);
+  if (!socket.in.is_run_proved.load() && has_unannounced_bytes(socket)) give_up_rings(socket);
 }
 
 // A call that is in the kernel may be waiting for a page there, with the lock that the look needs.

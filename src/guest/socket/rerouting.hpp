@@ -4,6 +4,11 @@
 // And a map can come at any moment. So once a count has moved, its end confirms it with the kernel before
 // the ring opens on it again. tests/model/rerouting.pml checks that. A socket that is found to be rerouted
 // has its rings sealed, and is barred where it would next be offered.
+//
+// A rewriter that has added some bytes makes the counts equal while as many are still on their way. So a run
+// on the ring that follows TCP bytes needs proof that TCP is empty (tests/model/rewriter.pml). The writer
+// begins it only once all its bytes are acknowledged, and the reader takes its first byte only if its kernel
+// then has none.
 #pragma once
 
 #include "guest/socket/socket.hpp"
@@ -19,11 +24,15 @@ uint32_t waiting_in_kernel(int descriptor);
 // With the turn of that direction, a slot, a known count and no call in the kernel. Each makes system calls
 // only if the count has moved since it last said yes.
 bool confirm_taken(Socket& socket);  // the program has read all that has arrived, and no more
-bool confirm_sent(Socket& socket);   // the kernel has sent what the program gave it, and no more
+bool confirm_sent(Socket& socket);   // the peer has acknowledged what the program wrote, and no more
+
+// With the receiving turn, before collected ring bytes are read. False if the kernel has bytes that nobody
+// announced, whose place in the stream is unknown. The connection must then fail.
+bool prove_run(Socket& socket);
 
 // After a write to the kernel, with the sending turn and a slot. A reader that has had as many bytes as were
 // written sleeps on its ring, and would not hear of more that a map has added.
-void look_for_map(Socket& socket);
+void look_after_write(Socket& socket);
 
 // A part of the upkeep, with both turns. Rings that never close would go round a new map for ever.
 // A quiet socket looks at its first call in each second, unless the agent has seen no map in the kernel as

@@ -200,7 +200,8 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
   if (is_upkeep_due(socket, ticks_now()) && keep_up_aside(socket, in.turn)) [[unlikely]]
     return kSlowPath;
   const channel::Tail tail{ring.ring().tail.load()};
-  if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes)) [[unlikely]]
+  if (!in.is_run_proved.load() || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes))
+      [[unlikely]]
     return kSlowPath;
   if (tail.written() == ring.consumed()) {
     if (in.was_empty || !(in.nonblocking || dont_wait)) return kSlowPath;

@@ -1,0 +1,25 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: A packet rewriter adds bytes to a stream, holds back exactly as many later ones, and acknowledges those itself. A ring then overtakes them.
+# Harm: bytes
+# Rank: 90
+# Why: Both kernels' sockets are then as they would be with no rewriter.
+"""The relay acknowledges "neck" in the reader's name, and delivers it only once the reader has looked for more."""
+
+from rig.own_host import on_a_host_of_its_own, start_agent
+from rig.roles import verdict
+from scenarios.rewriter import Stream, ask
+
+
+def main():
+    start_agent()
+    stream = Stream("early")
+    stream.relay.acknowledge_delayed(), stream.await_acknowledgement()
+    ask(stream.writer, "s.send(b'body')")
+    if verdict("EAGAIN", ask(stream.reader, "s.recv(4, socket.MSG_DONTWAIT).decode()")):
+        return True
+    stream.deliver()
+    return verdict("neckbody", stream.read(8))
+
+
+on_a_host_of_its_own(main)
