@@ -26,7 +26,6 @@ would only lose that byte and repeat the rest. To keep those connections on TCP 
 **Cost.** A backup's connections to the outside do not resume even if they were idle, or if both partners were paused, backed up and restored
 together. Plain TCP keeps those. They are silent until TCP gives an error.
 
-**What is left.** By reading, a backup that is made with CRIU alone, between `vm depart --images` and a plain `vm arrive`, still has the fault, since
-`arrive` is not told of the images. That was not run.
+A backup that is made with CRIU alone has [a fix of its own](bare_criu_backup_repeats_ring_bytes.md).
 
 **Test.** `tests/bugs/migration/earlier_checkpoint_skips_ring_bytes.py`

@@ -28,6 +28,8 @@ It turns a stall into a silent gap, since no program of the map ever sees bytes 
 We also tried to keep other maps out, by holding the socket in two maps of our own whose programs pass everything. A map with a program for sends or arrivals could then not take it, which would break a tracer.
 A map with no program still could, and that is enough for the first case. Neither cure is in the product.
 
+[The proof that TCP is empty](rewriters_bytes_are_overtaken.md) is in the product, and the script still fails. That proof is made as a run on a ring begins, and this map comes in the middle of one.
+
 Under [the backstop](../backstop.md), `pidfd_getfd` is refused, so only a BPF program can put such a socket in a map.
 
 **Test.** `tests/bugs/networks/late_map_sends_bytes_round_ring.py`, an expected failure.

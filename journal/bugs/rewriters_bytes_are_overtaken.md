@@ -16,11 +16,22 @@ A reader that has once caught up behind the added bytes sees that it is ahead, a
 | The writer waits until its TCP bytes are acknowledged | Yes, since the reader may have opened the ring before they came | |
 | The reader asks its kernel again when it sees the run's first byte | Yes, since they may come later still | |
 | The writer says that all is acknowledged, and only then does the reader look and open the ring | No | By our reading, requests and replies would never reach rings. The writer learns of the acknowledgement at its next call, when the reader already sleeps in the kernel. So that write goes by TCP too |
-| The writer waits, and the reader asks again and reads the kernel's bytes first | No | Saved bytes, forks, hand-backs and takers all rely on ring bytes coming before the kernel's. Each would need the second look, and we had no time to build and test that |
+| The writer waits, and the reader asks again and reads the kernel's bytes first | No | Such bytes may also come from a write that went round the guest after the ring's. The reader cannot tell, so in the product it resets the connection |
 | Both of those, behind a rewriter that acknowledges early | Yes | |
 
-We built none of them, so their cost on Larkspur is not measured. The fifth is the one to try. The model has no socket maps, and [a late map](late_map_sends_bytes_round_ring.md) stays open too: it acts in the middle of a run on rings, where no such proof is made.
+**Fix.** A run on a ring that follows TCP bytes now has three checks. `tests/model/rewriter.pml` has the first and the last.
 
-Keep such connections [on TCP](../../docs/operations.md#sending-traffic-to-tcp).
+1. The writer begins the run only once all its TCP bytes are acknowledged. The reader sends that acknowledgement as it opens the ring, so a request and its reply take rings as soon as before.
+2. The writer stays on TCP if the acknowledgement came after the reader had found its queue empty. The kernel times that to a tick of its clock. A reader that writes over TCP hides that time, so it looks again itself.
+3. Before it takes the run's first byte, the reader asks its kernel again. If that has bytes which the writer never announced, the connection is reset.
 
-**Test.** `tests/bugs/networks/rewriters_bytes_are_overtaken.py`, an expected failure.
+The first two keep the connection, and its order. Larkspur had 98.3% of its bytes on rings in one quick run.
+
+**Cost.** Each return from TCP makes four more system calls. A direction stays on TCP for as long as its acknowledgements come late, as over a link with a delay of several milliseconds.
+
+**What remains.** [A rewriter that acknowledges bytes itself](early_acknowledgement_hides_rewriters_bytes.md) defeats every check. By reading, so does this coincidence: the late bytes come within two ticks of the reader's look,
+or under another kernel, and the reader does not read until the writer has sealed the ring or returned to TCP. [A late map](late_map_sends_bytes_round_ring.md) acts in the middle of a run, where no proof is made.
+
+A conntrack helper that the agent misses is now such a rewriter like any other. The agent still keeps a connection on TCP if it finds a helper, since that must see the bytes to open FTP's ports.
+
+**Tests.** `rewriters_bytes_are_overtaken.py` and `rewriters_late_bytes_are_overtaken.py`, in `tests/bugs/networks`.

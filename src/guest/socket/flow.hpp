@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "guest/socket/backups.hpp"
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
@@ -39,6 +40,8 @@ struct Flow {
   Atomic<const uint64_t*> set_asked_at;
 
   Rerouting rerouting;
+  TcpLead reading_lead;
+  TcpLead writing_lead;
 
   // Under the receiving turn.
   Peak received;

@@ -43,6 +43,7 @@ void learn_taken(Socket& socket) {
   if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
   socket.in.tcp.learn(wire::bytes_taken(queue->info, queue->length, inode));
   socket.flow.rerouting.taken_origin = queue->info.tcpi_bytes_received - queue->length - socket.in.tcp.bytes;
+  socket.flow.reading_lead.begin_reading(socket.descriptor, socket.in.tcp.bytes, queue->length);
 }
 
 void learn_sent(Socket& socket) {
@@ -53,6 +54,7 @@ void learn_sent(Socket& socket) {
   if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
   socket.out.tcp.learn(wire::bytes_sent(queue->info, queue->length, inode, socket.holders.dials()));
   socket.flow.rerouting.sent_origin = sequence_sent(*queue) - socket.out.tcp.bytes;
+  socket.flow.writing_lead.begin_writing(socket.descriptor, socket.out.tcp.bytes, queue->info);
 }
 
 // Each try fails if a record arrives during it. A thread that keeps the turn for long is reading the ring,

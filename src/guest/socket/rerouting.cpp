@@ -93,6 +93,7 @@ bool confirm_taken(Socket& socket) {
     const uint32_t ahead = tcp.bytes - (published - 1);
     if (ahead != 0) return ahead < kMostAdded && give_up_rings(socket);
   }
+  if (!socket.flow.reading_lead.is_reached(tcp.bytes)) return false;
   socket.in.is_run_proved.store(tcp.bytes == 0);
   if (tcp.bytes != 0) {
     set_option(socket.descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
@@ -110,13 +111,16 @@ bool confirm_taken(Socket& socket) {
 bool confirm_sent(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (tcp.is_confirmed) return true;
+  if (TcpLead& lead = socket.flow.writing_lead; !lead.is_reached(tcp.bytes))
+    return lead.note_write(tcp.bytes), false;
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
   if (!queue) return false;
   const bool adds_up = sequence_sent(*queue) == socket.flow.rerouting.sent_origin + tcp.bytes;
   if (!adds_up || is_in_map(socket.descriptor)) return give_up_rings(socket);
-  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now)) return false;
+  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now))
+    return false;
   return tcp.is_confirmed = queue->length == 0;
 }
 

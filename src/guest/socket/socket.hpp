@@ -54,7 +54,8 @@ struct alignas(64) Receiving {
   uint32_t ring_calls;  // the reads that got them
   bool was_empty;       // the last read found nothing, so the next asks whether the kernel has news
   bool nonblocking;     // O_NONBLOCK, for both directions. See KernelOptions
-  // The count is known, and the kernel has no byte that the ring's present run could overtake (rerouting.hpp).
+  // The count is known, and the kernel has no byte that the ring's present run could overtake
+  // (rerouting.hpp).
   Atomic<bool> is_run_proved;
 };
 
