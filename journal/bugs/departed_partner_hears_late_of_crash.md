@@ -1,10 +1,11 @@
-# A departed partner hears late of a crash
+# A departed partner heard late of a crash
 
-A model read it from the code, and another showed it. It is open. Release 0.3.0 gives that container no error at all.
+**Found by.** A model tester.
 
-**Cause.** A departed VM may be in its blackout, where [its silence cut a clean exit's bytes](migrating_reader_loses_clean_exits_tail.md). So with the default tenant, or no carrier, it waits for `vm arrive`.
+**How it showed.** A container with the default tenant had departed, and ran on. Its peer crashed, and the error waited for `vm arrive`.
 
-**Why it stays.** That is a choice, and no necessity, where the dead VM's host can say that [nothing remains](../what-a-dead-vm-leaves.md). A container with the default tenant does not know
-which VM to ask about, so each claim would have to carry that answer. It was not built.
+**Cause.** A departed VM may be in its blackout, where [its silence cut a clean exit's bytes](migrating_reader_loses_clean_exits_tail.md). So no other tenant's death counted for such a container.
 
-**Test.** `tests/bugs/migration/departed_partner_hears_late_of_crash.py` shows it, and is marked as open.
+**Fix.** The dead VM's host says by now which connections it had, and whether its kernel still delivers. So those are asked, if they have heard nothing since the death. That is the rule for a named tenant too. The error came after 1.15 s. A connection that the host cannot name still waits for the arrival, and so does [a partner with no link](unplugged_partner_hears_late_of_crash.md). The first try changed nothing, since the node dropped a departed VM's questions.
+
+**Test.** `tests/bugs/migration/departed_partner_hears_late_of_crash.py`

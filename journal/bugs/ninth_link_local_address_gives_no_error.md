@@ -1,11 +1,11 @@
-# A ninth link-local address gives no error
+# A ninth link-local address gave no error
 
-A model found it in 0.4.0, as an independent tester.
+**Found by.** A model tester.
 
-**How it shows.** When a VM with over eight link-local addresses crashes, connections from other hosts to the further ones get no error.
+**How it showed.** A VM with twelve link-local addresses crashed, and four connections from another host got no error.
 
-**Cause, as read.** The fleet is told of eight link-local addresses for each VM.
+**Cause.** The fleet was told of eight such addresses for each VM.
 
-**Fix.** It is open, and none has been tried yet.
+**Fix.** It is told of 256, which is the limit on a VM's other addresses too. Some limit must stay, since the VM chooses these itself and each is a record on every host.
 
 **Test.** `tests/bugs/crashes/ninth_link_local_address_gives_no_error.py`

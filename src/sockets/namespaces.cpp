@@ -114,7 +114,8 @@ std::vector<std::string> addresses_of_netns(int netns, Reach reach) {
 }
 
 std::vector<Address> link_local_addresses(int netns) {
-  constexpr size_t kMostLinkLocal = 8;  // a VM chooses these itself, and each is a record on every host
+  // A VM chooses these itself, and each is a record on every host. It may have as many of other kinds.
+  constexpr size_t kMostLinkLocal = 256;
   std::vector<Address> addresses;
   const base::NetnsVisit visit(netns);
   // Unlike netlink, this file waits for no lock. Each line begins with an address in 32 hexadecimal digits.

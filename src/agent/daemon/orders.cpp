@@ -63,7 +63,9 @@ Orders::Orders(RecordTable& table, const Registry& registry, const Records& stor
 }
 
 void Orders::note(const VmRecord& vm, bool names_tenant) {
-  const bool had_tenant = with_tenant(vm.netns_cookie) != nullptr;
+  // A VM that is no container may have taken its tenant over from discovery.
+  const bool had_tenant =
+      with_tenant(vm.netns_cookie) != nullptr || (vm.enrolments.empty() && !vm.spec.tenant.empty());
   if (names_tenant || (had_tenant && vm.enrolments.empty())) note_grant(vm);
   if (vm.netns_cookie == 0) return;  // it has a kernel of its own
   Order order{vm.netns_cookie, vm.spec.netns, vm.spec.name, names_tenant || had_tenant, vm.spec.tenant};
@@ -74,8 +76,8 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
     automatic = vm.enrolments[0].vm.addresses;
   } else if (registry_.members().contains(vm.spec.name) && is_hosts(vm.spec.netns)) {
     automatic = addresses_in(vm.spec.netns);
-  } else if (!order.has_tenant || order.tenant.empty()) {
-    return erase(vm.netns_cookie);
+  } else if (!order.has_tenant) {
+    return;
   }
   order.added = without(vm.spec.addresses, automatic);
   order.dropped = without(automatic, vm.spec.addresses);

@@ -47,7 +47,8 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
       query.incarnation = dead->incarnation;
       query.is_delivering = directory_.dossier(dead->key)->is_delivering(now);
-    } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
+    } else if (vm == nullptr ||
+               (query.state != State::kAsked && query.state != State::kAskedOfDead && vm->departed)) {
       continue;
     }
     if (query.state == State::kPinged) {

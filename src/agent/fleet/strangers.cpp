@@ -68,14 +68,15 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
     // What the container hears is no sign of that VM's life.
     const Ruling ruling = node_.consult(known->record.key, kNever, vm, now);
     const bool can_be_asked = witnessed_death(*known) != nullptr;
-    // A departed container may be in its blackout while the dead VM delivers. Its new host will ask.
-    const bool counts = can_be_asked ? !vm.departed : known->record.key.address == peer;
+    const bool counts = can_be_asked || known->record.key.address == peer;
     if (counts && ruling.reset_before > worst.reset_before) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
       worst.exited = ruling.exited;
       worst.needs_claim = can_be_asked;
-      worst.takes_maybe = known->record.key.address == peer;
+      worst.needs_link = can_be_asked && vm.departed;
+      // In its blackout, a departed container hears no living peer either.
+      worst.takes_maybe = known->record.key.address == peer && !vm.departed;
     }
     if (ruling.presumption > worst.presumption && is_fresh_doubt(*known, now)) {
       worst.presumption = ruling.presumption;

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: When a VM with over eight link-local addresses crashes, connections from other hosts to the further ones get no error.
-# Harm: delay
-# Rank: 85
+# Status: fixed
 """A server with twelve link-local addresses crashes. A client on another host has a connection to each.
 
 Control: it has six.

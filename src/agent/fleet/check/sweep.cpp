@@ -272,6 +272,9 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
   }
   std::erase_if(sockets, [&](const ListedSocket* each) {
     const Queries::Finding finding = queries.finding(each->cookie);
+    // A departed VM may be in its blackout, while the kernel that it has heard since the death still
+    // delivers.
+    if (ruling.needs_link && !hearing.predates_death(*each)) return true;
     const bool may_be_dead = finding.may_be_dead || queries.is_ignored(each->cookie);
     return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
   });
