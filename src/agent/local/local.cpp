@@ -12,6 +12,19 @@ void shut(std::shared_ptr<Door>& door, bool is_departing) {
   if (door) std::exchange(door, nullptr)->close(is_departing);
 }
 
+// A forked child may have unread bytes, and has no session. Ids wrap around.
+std::vector<pid_t> processes_born_since(pid_t task, const Netns& netns) {
+  std::vector<pid_t> born;
+  const std::vector<Numbered> all = all_processes();
+  const auto span = static_cast<uint32_t>(newest_task() - task);
+  for (const Numbered& each : all) {
+    const auto found =
+        static_cast<uint32_t>(each.number - task - 1) < span ? locate(each.number) : std::nullopt;
+    if (found && found->netns == netns.inode) born.push_back(each.number);
+  }
+  return born;
+}
+
 }  // namespace
 
 Local::Local(Rota& rota, RunningTotals& totals, const LeaseSigner& signer, const std::filesystem::path& notes,
@@ -108,13 +121,21 @@ void Local::act(to_local::AnswerTaker& message) {
 void Local::act(to_local::AwaitStragglers& message, Site& site) {
   site.stragglers = std::move(message.pids);
   site.idle_guests.each([&](const Process& idle) { return site.stragglers.push_back(idle.pid()), true; });
-  watch_last_straggler(site);
+  site.newest_known_task = newest_task();
+  for (const pid_t pid : std::vector(site.stragglers))
+    std::ranges::copy(Process(pid).children(), std::back_inserter(site.stragglers));
+  watch_last_straggler(site, false);
   if (!site.stragglers.empty()) broker_(to_broker::Stragglers{site.id, site.stragglers});
 }
 
 // The door holds the namespace, and with it the link's name, which the VM's next run may want at once.
-void Local::watch_last_straggler(Site& site) {
-  for (; !site.stragglers.empty(); site.stragglers.pop_back()) {
+void Local::watch_last_straggler(Site& site, bool may_have_heirs) {
+  const auto finds_heirs = [&] {
+    site.stragglers = processes_born_since(std::exchange(site.newest_known_task, newest_task()), *site.netns);
+    if (!site.stragglers.empty()) broker_(to_broker::Stragglers{site.id, site.stragglers});
+    return !site.stragglers.empty();
+  };
+  for (; !site.stragglers.empty() || (may_have_heirs && finds_heirs()); site.stragglers.pop_back()) {
     const Process process(site.stragglers.back());
     const auto found = locate(process.pid());
     base::Descriptor end = found && found->netns == site.netns->inode ? process.pidfd() : base::Descriptor();
@@ -127,7 +148,7 @@ void Local::watch_last_straggler(Site& site) {
                                             Site& same = *sites_.at(vm);
                                             if (base::is_readable(same.stragglers_end.native_handle()))
                                               same.stragglers.pop_back();
-                                            watch_last_straggler(same);
+                                            watch_last_straggler(same, true);
                                           });
   }
   broker_(to_broker::Stragglers{site.id, {}});

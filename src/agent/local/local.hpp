@@ -55,7 +55,7 @@ class Local : Session::Handler {
   void act(to_local::AnswerTaker& message);
   Door::Handlers handlers_for(Site& site);
   void note_taking(Site& site, Door::Taker taker);
-  void watch_last_straggler(Site& site);
+  void watch_last_straggler(Site& site, bool may_have_heirs);
 
   // sessions.cpp: processes, and their sockets.
   void act(to_local::Dismiss& message, Site& site);

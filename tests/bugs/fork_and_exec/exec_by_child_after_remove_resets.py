@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a plain `vm remove`, a command outside Nearwire gets `ECONNRESET` for unread ring bytes if a forked child executes it and the parent has exited.
-# Harm: reset
-# Rank: 50
+# Status: fixed
 """A removed VM's program forks with ring bytes unread, and exits. Its child then executes a reader outside Nearwire.
 
 Control: the parent waits for the child.
