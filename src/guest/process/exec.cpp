@@ -205,18 +205,23 @@ void for_each_open(int first, int end, Visit visit) {
   }
 }
 
-// Every program pays for this block, in which few numbers are open as a rule.
+// Every program pays for this block, in which few numbers are open as a rule. Returns the highest wrapper
+// beyond it, or -1.
 template <typename Visit>
-void for_each_open_in_first_block(Visit visit) {
+int for_each_open_in_first_block(Visit visit) {
   uint64_t open[kBlock / 64] = {};
+  int last_wrapper = -1;
   const auto note = [&](long folder, const char* /*name*/, int descriptor) {
     if (descriptor < kBlock && descriptor != folder) open[descriptor / 64] |= uint64_t{1} << descriptor % 64;
-    return descriptor >= kBlock;
+    if (descriptor >= kBlock && cookie_of(descriptor) != 0 && is_wrapper(descriptor))
+      last_wrapper = descriptor;
+    return false;
   };
-  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit);
+  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit), -1;
   for (int base = 0; base < kBlock; base += 64) {
     for (uint64_t rest = open[base / 64]; rest != 0; rest &= rest - 1) visit(base + __builtin_ctzll(rest));
   }
+  return last_wrapper;
 }
 
 // What an exec keeps when a handler has to run first, and it then starts again.
@@ -287,7 +292,8 @@ void adopt_inherited_sockets() {
   int end = 0;
   int highest = -1;
   bool has_any = false;
-  for (bool has_found = true; has_found; end += kBlock) {
+  int last_wrapper = -1;
+  for (bool has_found = true; has_found || end <= last_wrapper; end += kBlock) {
     has_found = false;
     const auto examine = [&](int descriptor) {
       highest = descriptor;
@@ -295,7 +301,8 @@ void adopt_inherited_sockets() {
       has_any |= adopt_inherited(descriptor);
       has_found = has_any;
     };
-    end == 0 ? for_each_open_in_first_block(examine) : for_each_open(end, end + kBlock, examine);
+    if (end == 0) last_wrapper = for_each_open_in_first_block(examine);
+    if (end != 0) for_each_open(end, end + kBlock, examine);
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: With no agent, a program that inherits unread ring bytes through `exec` gets `ECONNRESET` if all its sockets have numbers above 1,023.
-# Harm: reset
-# Rank: 45
+# Status: fixed
 """A program executes a reader with ring bytes unread at descriptor 1500, while the agent is frozen.
 
 Control: the descriptor is 1000.
