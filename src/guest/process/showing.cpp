@@ -34,13 +34,15 @@ bool is_worth_showing(const Mapping& mapping) {
   return calls >= (eager ? 1 : 4 * kPointsForChannel);
 }
 
+bool is_granted(const Channel& memory, uint32_t block) {
+  return (memory.grants.blocks[block / 64].load() >> block % 64 & 1) != 0;
+}
+
 bool is_pool_free(const Channel& memory) {
   constexpr uint64_t kFirstPage = (1U << kPageBytes / channel::kChunkBytes) - 1;
   for (uint32_t block = 0; block < channel::kBlocks; ++block) {
     const uint64_t all = block == 0 && memory.grants.is_seed.load() != 0 ? kFirstPage : channel::kWholeBlock;
-    if ((memory.grants.blocks[block / 64].load() >> block % 64 & 1) != 0 &&
-        memory.free_chunks[block].load() != all)
-      return false;
+    if (is_granted(memory, block) && memory.free_chunks[block].load() != all) return false;
   }
   return true;
 }
@@ -72,9 +74,20 @@ bool has_room() {
          data.rlim_cur == RLIM_INFINITY;
 }
 
+// The agent has paid for the granted blocks. Freeing those would have each charged to its next writer.
 bool empty_pool(Mapping& mapping) {
-  return map_whole_pool(mapping) &&
-         sys(SYS_madvise, mapping.shared->pool, sizeof(Channel::pool), MADV_REMOVE) == 0;
+  if (!map_whole_pool(mapping)) return false;
+  Channel& memory = *mapping.shared;
+  const bool is_seed = memory.grants.is_seed.load() != 0;
+  for (uint32_t block = 0; block < channel::kBlocks;) {
+    unsigned char* const start = memory.pool[size_t{block} * channel::kChunksPerBlock];
+    size_t unpaid = 0;
+    for (; block < channel::kBlocks && (is_seed || !is_granted(memory, block)); ++block)
+      unpaid += channel::kBlockBytes;
+    if (unpaid > 0 && sys(SYS_madvise, start, unpaid, MADV_REMOVE) != 0) return false;
+    if (block++ < channel::kBlocks) __builtin_memset(start + unpaid, 0, channel::kBlockBytes);
+  }
+  return true;
 }
 
 // These waits take a hundredth of the time at most, however often the program forks.

@@ -1,0 +1,43 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A client's bursts have grown a channel's pool, for which the agent has paid. The busy server forks a child that sleeps, and
+empties the pool for that. It must not free the pages, since the client's next writes would make them again at its own cost.
+A client near its memory limit was killed for that.
+
+`control` has no fork.
+"""
+
+import os
+from pathlib import Path
+
+from rig.pair import CONTROL, End, connect, run, warm
+from rig.verdict import Missed, need
+
+BURST = 450_000
+
+
+def channels_of(pid):
+    return [row.split()[0] for row in Path(f"/proc/{pid}/maps").read_text().splitlines() if "nearwire-channel" in row]
+
+
+def main():
+    client, server = End("vm0"), End("vm1")
+    connect(client, server)
+    warm(client, server, 2000)
+    channel = open(f"/proc/{server.p.pid}/map_files/{channels_of(server.p.pid)[0]}", "rb")
+    for _ in range(200):
+        server.tell(f"time.sleep(.05)\nc.recv({BURST}, socket.MSG_WAITALL)")
+        client(f"c.sendall(b'S' * {BURST})")
+        server.hear()
+        warm(client, server, 5)
+        if (before := 512 * os.fstat(channel.fileno()).st_blocks) > BURST:
+            break
+    need(before > BURST, "the pool did not grow")
+    if not CONTROL and not channels_of(server("os.fork() or time.sleep(99)")):
+        raise Missed("the child did not inherit the channel")
+    after, has_old_bytes = 512 * os.fstat(channel.fileno()).st_blocks, not CONTROL and b"S" * 8 in channel.read()
+    print(f"the channel had {before} bytes of memory, and then {after}. The child could read old bytes: {has_old_bytes}")
+    return after < BURST // 4 or has_old_bytes
+
+
+run(main)
