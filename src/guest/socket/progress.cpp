@@ -1,6 +1,8 @@
 #include "guest/socket/progress.hpp"
 
+#include <fcntl.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
 
@@ -10,6 +12,7 @@
 #include "guest/socket/buffer_size.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/messages.hpp"
 #include "protocol/wire/window.hpp"
 
@@ -180,6 +183,27 @@ class Look {
   const bool is_ahead_;  // there are ring bytes or saved bytes
 };
 
+uint32_t read_usual_most_unsent() {
+  char text[16] = {};
+  const GuestTakesNumbers taking;
+  const long file = sys(SYS_openat, AT_FDCWD, "/proc/sys/net/ipv4/tcp_notsent_lowat", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return UINT32_MAX;
+  sys(SYS_read, file, text, sizeof text - 1);
+  sys(SYS_close, file);
+  uint32_t usual = 0;
+  for (const char* digit = text; *digit >= '0' && *digit <= '9'; ++digit) usual = 10 * usual + *digit - '0';
+  return usual != 0 ? usual : UINT32_MAX;
+}
+
+// The kernel calls a socket writable only below half of this.
+uint32_t most_unsent(int descriptor) {
+  static constinit Atomic<uint32_t> usual;
+  uint32_t own = 0;
+  get_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, own);
+  if (own == 0 && usual.load() == 0) usual.store(read_usual_most_unsent());
+  return own != 0 ? own : usual.load();
+}
+
 }  // namespace
 
 // Room that has been announced and not used must stay, or its bytes would be dropped.
@@ -235,8 +259,9 @@ bool has_early_room(const Socket& socket) {
   get_option(socket.descriptor, SOL_SOCKET, SO_MEMINFO, memory);
   const uint64_t size = memory[SK_MEMINFO_SNDBUF];
   const uint64_t used = memory[SK_MEMINFO_WMEM_QUEUED];
-  // Below two thirds, the kernel's answer stands. It may be holding to TCP_NOTSENT_LOWAT.
-  return 3 * used > 2 * size && used + kStep <= size && !kSendBuffer.is_locked(socket.descriptor);
+  // Below two thirds, the kernel's answer stands.
+  return 3 * used > 2 * size && used + kStep <= size && !kSendBuffer.is_locked(socket.descriptor) &&
+         queued_bytes(socket.descriptor, SIOCOUTQNSD) < most_unsent(socket.descriptor) / 2;
 }
 
 }  // namespace nearwire::guest
