@@ -35,7 +35,8 @@ void grow_receive_buffer(Socket& socket) {
     return;
   }
   const OnExit unlocked([] { process_lock.unlock(); });
-  if (!is_running(socket.in.ring.ring())) return;
+  // An idle child may begin a read at any moment.
+  if (!is_running(socket.in.ring.ring()) || socket.holders.spells_token != 0) return;
   int programs = 0;
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, programs) || programs > 1) return;
   set_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wanted));
