@@ -165,7 +165,9 @@ bool has_vfork_child() {
 void warn_children_of_unread(Socket& socket) {
   end_rings(socket);
   const SavedBytes* saved = socket.saved.load();
-  if (saved != nullptr ? saved->unread_now(socket.descriptor) == 0 : !has_unread_in_ring(socket)) return;
+  const bool has_bytes =
+      saved != nullptr ? saved->unread_now(socket.descriptor) > 0 : has_unread_in_ring(socket);
+  if (!has_bytes && held_error(socket) == 0) return;
   if (!set_lasting_mark(socket.descriptor, wire::kDiscardMark)) fail_visibly(socket.descriptor);
   for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older)
     thread->vfork_loan.may_lack_bytes = true;
@@ -287,17 +289,19 @@ void hand_back_for_vfork_children(int descriptor) {
     await_end_of_loans(descriptor);
     Socket* socket = socket_at(descriptor);
     if (socket == nullptr || socket->descriptor_count != 1 || !socket->holders.may_be_shared() ||
-        is_kernels_alone(*socket) || !has_vfork_child())
+        !has_vfork_child())
       return nullptr;
-    return socket;
+    if (socket->holders.has_relatives()) socket->holders.disown(descriptor);
+    return is_kernels_alone(*socket) && socket->error.load() == 0 ? nullptr : socket;
   };
   if (socket_at_stake() == nullptr) return;
   process_lock.unlock();
   {
     const SocketInUse closing(descriptor);
+    Socket* socket = closing.get();
     HandBackPatience patience;
-    if (Socket* socket = closing.get(); socket != nullptr && try_to_end_rings_and_save(*socket) &&
-                                        buffered_bytes(*socket) > 0 && is_agent_there())
+    if (socket != nullptr && try_to_end_rings_and_save(*socket) &&
+        (buffered_bytes(*socket) > 0 || held_error(*socket) != 0) && is_agent_there())
       try_hand_back(*socket, patience);
   }
   process_lock.lock();
