@@ -9,6 +9,6 @@ then read `ECONNRESET` without the 100 bytes.
 
 **Fix.** The child reports the loss as its parent would, and both do so through the gate. The parent may have left the slot with proof of its own. So the child still only
 doubts if the channel was sealed while the peer lived, if the peer's end has not reached the kernel, or if it would have to take the kernel's error from the other
-holders. By reading, the wait remains in those cases.
+holders. [A later fix](doubt_drops_dead_peers_bytes.md) keeps the bytes in those cases.
 
 **Test.** `tests/bugs/fork_and_exec/idle_childs_command_stalls_and_drops_dead_peers_bytes.py`.

@@ -7,7 +7,7 @@ Another thread's non-blocking read of that socket returned after 4.5 s. A comman
 
 **Cause.** From reading: `rebuild` takes both of the socket's turns before it waits for an agent to answer. A read or a write waits for its turn with no limit.
 
-**Fix.** None, and the bug is open. The turns could be taken for each attempt, once an agent has answered. The bytes to hand back could then change between attempts,
-and there was no time to test that against kills of the agent and of the holders.
+**Fix.** In a process with threads, a hand-back waits for an agent's answer before it takes the turns. That costs one more exchange with the agent.
+A call still waits if the agent freezes just after that answer.
 
 **Test.** `tests/bugs/hand_back/nonblocking_read_sleeps_in_hand_back.py` showed it in 15 of 15 runs.

@@ -7,6 +7,6 @@ with a timeout of 0 returned nothing. A later call reported the byte. No `poll`,
 
 **Cause.** From reading: the wait asks the kernel before the child's hand-back ends, and looks for saved bytes after it. Only the process's own moves of unread bytes make it look again.
 
-**Fix.** None, and the bug is open. A wait could ask the kernel again when it finds that another holder has taken the last saved byte. That has not been tried.
+**Fix.** A level-triggered watch whose saved bytes have gone asks the kernel again before it leaves the ready list.
 
 **Test.** `tests/bugs/epoll/zero_wait_beside_childs_exec_misses_byte.py` showed it in 20 of 20 runs.

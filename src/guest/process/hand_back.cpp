@@ -230,6 +230,23 @@ void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   settle(socket);
 }
 
+// This waits until a hand-back is wanted, which puts the error where every holder finds it.
+void hold_error_for_doubt(Socket& socket) {
+  const Locked locked(process_lock);
+  hold_error(socket, ECONNRESET);
+  forget_doubt(socket);
+}
+
+// A doubt that outlasts the peer's stream is read as a reset, which need not cost the bytes before it.
+void fail_connection(Socket& socket, HandBackPatience& patience) {
+  if (is_in_doubt(socket)) {
+    judge_fin_in_doubt(socket);
+    if (!is_in_doubt(socket)) patience.renew_once();
+    if (try_hand_back(socket, patience, Need::kLastResort)) return;
+  }
+  drop_connection(socket);
+}
+
 Outcome rebuild(Socket& socket, HandBackPatience& patience, Need need) {
   const EveryTurn turn(socket);
   SavedBytes* saved = socket.saved.load();
@@ -250,10 +267,20 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience, Need need) {
   return outcome;
 }
 
+// Other threads go on using the socket meanwhile, and may read all that was to be handed back.
+void await_agent_without_turns(Socket& socket, HandBackPatience& patience) {
+  if (*channel::single_threaded == 0 && knows_more_than_kernel(socket) && has_two_free_descriptors())
+    try_with_agent(patience, [](long /*agent*/) { return 0; });
+}
+
 bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience, Need need) {
   if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
+  await_agent_without_turns(socket, patience);
+  bool had_room = false;
   {
     const Locked locked(process_lock);
+    had_room = (poll_now(socket.descriptor, POLLOUT) & POLLOUT) != 0;
+    socket.out.kernel_has_room.store(had_room);
     begin_handing_back(socket);
   }
   const Outcome outcome = rebuild(socket, patience, need);
@@ -265,7 +292,7 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience, Need 
   end_handing_back(socket);
   // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
   if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);
-  if (socket.watches != nullptr && poll_now(socket.descriptor, POLLRDHUP) != 0)
+  if (socket.watches != nullptr && poll_now(socket.descriptor, POLLRDHUP | (had_room ? 0 : POLLOUT)) != 0)
     post_news(socket, SocketNews::kHasEnded);
   return outcome != Rebuilding::kUntouched;
 }
@@ -308,6 +335,7 @@ bool knows_more_than_kernel(Socket& socket) {
 bool await_end_of_doubt(Socket& socket, HandBackPatience& patience) {
   const auto is_over = [&] { return !is_in_doubt(socket); };
   if (is_over()) return true;
+  if (socket.answer_at == kNeverAnswered) return hold_error_for_doubt(socket), true;
   if (!await_proof(socket, is_over, patience.has_naps(), [&] { return patience.nap(); })) return false;
   patience.renew();
   return true;
@@ -329,11 +357,11 @@ bool try_hand_back(Socket& socket, HandBackPatience& patience, Need need) {
 
 void hand_back(Socket& socket, HandBackPatience& patience) {
   if (!try_hand_back(socket, patience, Need::kLastResort) && !leave_to_other_holders(socket))
-    drop_connection(socket);
+    fail_connection(socket, patience);
 }
 
 void hand_back_or_reset(Socket& socket, HandBackPatience& patience) {
-  if (!try_hand_back(socket, patience, Need::kLastResort)) drop_connection(socket);
+  if (!try_hand_back(socket, patience, Need::kLastResort)) fail_connection(socket, patience);
 }
 
 void hand_back_for_set(Socket& socket, HandBackPatience& patience) {

@@ -145,6 +145,12 @@ void save_parents_ring(Socket& socket) {
   if (socket.slot.load() != nullptr) match_options_to_ring(socket);
 }
 
+bool may_be_parted(const Socket& socket) {
+  using channel::Header;
+  const uint32_t header = socket.mapping->shared->header.state.load();
+  return (header & (Header::kSealed | Header::died(1 - socket.side))) == Header::kSealed;
+}
+
 // As the parent waits before a fork.
 void leave_parents_slot(Socket& socket, HandBackPatience& patience) {
   const auto fate = [&] { return fate_of_sent(socket, socket.descriptor); };
@@ -155,6 +161,7 @@ void leave_parents_slot(Socket& socket, HandBackPatience& patience) {
   if (last == Fate::kUnknown || (last == Fate::kLost && !report_parents_loss(socket))) {
     begin_doubt(socket);
     open_proof_pipe(socket);
+    if (last == Fate::kLost && !may_be_parted(socket)) socket.answer_at = kNeverAnswered;
   }
   own_tenancy(socket).state.fetch_and(~Tenancy::kChildIsWaking);
   forget_parents_slot(socket);

@@ -24,6 +24,9 @@ enum class Fate {
   kLost,
 };
 
+// The `answer_at` of a doubt that no proof can end, since the bytes are known to be lost.
+inline constexpr uint64_t kNeverAnswered = INT64_MAX;
+
 // These need no lock.
 
 // kSafe for a socket with no slot.

@@ -1,6 +1,7 @@
 #include "guest/socket/options.hpp"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
 
@@ -118,6 +119,7 @@ void note_past_timeout(Socket& socket, const Call& call) {
 
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
+  const Gate gate(socket, socket.descriptor);
   const long result = make(call);
   socket.flow.keepalive_at = 0;
   if ((is_option(call, SOL_SOCKET, SO_KEEPALIVE) || is_option(call, IPPROTO_TCP, TCP_USER_TIMEOUT)) &&
@@ -356,6 +358,7 @@ long get_socket_option(Socket& socket, const Call& call) {
 
 long control_socket(Socket& socket, const Call& call) {
   const auto request = static_cast<uint32_t>(call.arg[1]);
+  if (request == SIOCOUTQ || request == SIOCOUTQNSD) return make_intact(socket, call);
   if (request != FIONREAD && request != SIOCATMARK && request != FIONBIO && request != FIOASYNC) return kPass;
   begin_use(socket);
   if (request == FIONREAD || request == SIOCATMARK) return count_unread(socket, call, request);

@@ -20,6 +20,10 @@ uint32_t ask_again_after_rebuilding(Socket& socket, uint32_t wanted) {
   return poll_now(socket.descriptor, wanted);
 }
 
+bool may_be_room_in_hand_back(const Socket& socket, uint32_t events) {
+  return (events & kWritable) != 0 && has_any_holder_saved(socket) && is_being_rebuilt(socket.descriptor);
+}
+
 // A FIN would then be a reset, which even a wait that has not asked about reading must report. The agent may
 // have told of the peer's death before its FIN came.
 bool may_have_lost_bytes(const Socket& socket) {
@@ -47,12 +51,16 @@ bool has_buffered(Socket& socket) {
 }
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
-  // The kernel's socket looks closed for part of that time. Otherwise it may have spent an edge on its room.
-  if (socket.is(State::kHandingBack) && (held_error(socket) != 0 || !socket.saved_are_gone.load()))
-    return (kReadable | ((from_kernel & kAlwaysReported) == 0 ? from_kernel & kWritable : 0)) & wanted;
+  // The kernel's socket looks closed for part of that time, and then empty. Otherwise it may have spent an
+  // edge on its room.
+  if (socket.is(State::kHandingBack) && (held_error(socket) != 0 || !socket.saved_are_gone.load())) {
+    const bool has_room = (from_kernel & kAlwaysReported) == 0 && socket.out.kernel_has_room.load();
+    return (kReadable | (has_room ? from_kernel & kWritable : 0)) & wanted;
+  }
   const bool is_buffered = has_buffered(socket);
   uint32_t events = from_kernel;
-  if (is_buffered && (events & kAlwaysReported) != 0 && may_be_rebuilt(socket))
+  if (is_buffered && may_be_rebuilt(socket) &&
+      ((events & kAlwaysReported) != 0 || may_be_room_in_hand_back(socket, events)))
     events = ask_again_after_rebuilding(socket, wanted);
   // Another holder or thread may have handed the bytes back since the kernel was asked.
   if (has_any_holder_saved(socket) ? !is_buffered : may_come_from_hand_back(socket, events))

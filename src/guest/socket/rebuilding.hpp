@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "guest/sys/kernel.hpp"
 #include "protocol/wire/positions.hpp"
@@ -53,6 +54,10 @@ class HandBackPatience {
 
   // After a success. Time runs out only on an agent that gets nothing done.
   void renew() { left_ = whole_; }
+  // After a wait that was not for an agent.
+  void renew_once() {
+    if (!std::exchange(was_renewed_, true)) renew();
+  }
 
   // Each is false once the time is used up.
   bool nap();
@@ -69,6 +74,7 @@ class HandBackPatience {
   int64_t whole_;
   int64_t left_ = whole_;
   int64_t brief_left_ = time_for(1);
+  bool was_renewed_ = false;
 };
 
 // One request. It needs the turn.

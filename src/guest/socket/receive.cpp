@@ -50,6 +50,26 @@ bool ends_long_read(int descriptor) {
   return zero_copy == 0 && is_news_for_read(descriptor, events);
 }
 
+// An error is handed back behind the kernel's queue, with no saved bytes whose turn would keep readers out.
+bool may_have_error_handed_back(const Socket& socket) {
+  return socket.error.load() != 0 || socket.doubt.load() != 0 ||
+         (socket.holders.spells_token != 0 && socket.is(State::kDraining));
+}
+
+// KeptIntact within the receiving turn.
+class ReadersGate {
+ public:
+  ReadersGate(Socket& socket, int descriptor, bool is_needed) {
+    if (!is_needed) return;
+    sending_.emplace(socket, socket.out.turn);
+    intact_.emplace(descriptor);
+  }
+
+ private:
+  std::optional<InTurn> sending_;
+  std::optional<KeptIntact> intact_;
+};
+
 class Reception {
  public:
   Reception(Socket& socket, Transfer& transfer)
@@ -159,12 +179,6 @@ class Reception {
   // A peek claims no bytes. Once the ring is frozen, the kernel may come to have some of them too.
   Next turn_from_ring_to_kernel() {
     const bool has_peeked = peek_ && transfer_.done > 0;
-    std::optional<InTurn> sending;
-    std::optional<KeptIntact> intact;
-    if (has_peeked && may_be_rebuilt(socket_)) {
-      sending.emplace(socket_, socket_.out.turn);
-      intact.emplace(descriptor());
-    }
     const Next next = turn_to_kernel();
     return has_peeked && channel::is_frozen(socket_.incoming(*slot_)) ? Next::kLookAgain : next;
   }
@@ -270,6 +284,8 @@ class Reception {
   // A short read tells an edge-triggered program that the queue is empty, so the read takes what the kernel
   // has too. It asks for no more than that, which leaves an error for the next call.
   long top_up() {
+    const bool peeks_past_ring = peek_ && slot_ != nullptr && may_be_rebuilt(socket_);
+    const ReadersGate gate(socket_, descriptor(), peeks_past_ring || may_have_error_handed_back(socket_));
     const size_t queued = waiting_in_kernel(descriptor());
     if ((queued > 0 || wait_all_) && is_at_urgent_mark()) return kNothingAtHand;
     if (queued == 0) return -EAGAIN;
@@ -348,7 +364,7 @@ class Reception {
     if (transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings && may_block())) begin_waiting();
     if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
       return kTryAgain;  // the news was stale, so the place to wait is the ring
-    if (!waited_ && !transfer_.must_step_in_turn())
+    if (!waited_ && !transfer_.must_step_in_turn() && !may_have_error_handed_back(socket_))
       return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
     const long result = take_queued();
     if (may_block() && (result == -EAGAIN || wait_all_)) begin_waiting();
@@ -363,6 +379,7 @@ class Reception {
     const InTurn turn(socket_, socket_.in.turn);
     if (precedence_.is_signals()) return interrupted(deadline_);
     if (!waited_ && !socket_.is(State::kRing)) load_read_options(socket_);
+    const ReadersGate gate(socket_, descriptor(), may_have_error_handed_back(socket_));
     if (transfer_.done > 0) {
       // A read of an empty queue would take an error that must stay where every holder and call finds it.
       const bool has_ended = ends_long_read(descriptor());

@@ -137,7 +137,8 @@ void review_muting(Watch& watch, const Socket& socket) {
   if (watch.is_muted) review_muting(watch, socket);
   const uint32_t wanted = watch.events & kEventBits;
   const bool is_level = (watch.events & EPOLLET) == 0 && (wanted & kReadable) != 0;
-  if (!watch.has_edge && !(is_level && has_buffered(socket))) return 0;
+  // Another holder may have handed saved bytes back since the kernel was asked.
+  if (!watch.has_edge && !(is_level && (has_buffered(socket) || has_any_holder_saved(socket)))) return 0;
   const uint32_t heard = std::exchange(watch.heard, 0);
   const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
                               ? amend_events(socket, heard, wanted)

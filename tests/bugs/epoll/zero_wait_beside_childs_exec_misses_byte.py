@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A level-triggered `epoll_wait` can leave out an unread byte once, while a child executes a command that inherits the socket.
-# Harm: results
-# Rank: 27
-# Why: A hand-back by another process is not counted as a move of unread bytes.
+# Status: fixed
 """A byte is unread in a ring. One thread forks, and the child executes a command that inherits the socket.
 
 Another thread calls epoll_wait with a timeout of 0 meanwhile, and is told of nothing.

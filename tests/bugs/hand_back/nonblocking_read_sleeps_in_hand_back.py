@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While the agent is frozen and one thread starts a command that inherits unread ring bytes, another thread's non-blocking call on that socket sleeps for up to 5 s.
-# Harm: delay
-# Rank: 51
-# Why: The read must come while the command waits for the agent.
-# Tries: 30
+# Status: fixed
 """The agent is frozen. A thread starts a command, which inherits a socket that has unread ring bytes.
 
 Another thread's non-blocking read of that socket sleeps for as long as the command waits for the agent.

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While one thread starts a command that inherits unread ring bytes, another can get `POLLOUT` and then `EAGAIN`.
-# Harm: results
-# Rank: 28
-# Why: The poll must come while the agent refills the socket.
+# Status: fixed
 """A socket's send buffer is full for good, and a byte is unread. One thread polls it for room while another calls system().
 
 poll says POLLOUT for a moment. A write would then take a few bytes or give EAGAIN, and a blocking one would hang.
