@@ -11,6 +11,6 @@
 **Runs.** The bug showed in each of the tester's runs. Control: it stays departed. Plain TCP does not apply. These runs were on Linux 6.18 with
 podman, runc and CRIU 4.2.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** The agent stores whether a departure is a dump's own. The end of a dump calls off no other.
 
 **Test.** `tests/bugs/migration/backup_checkpoint_calls_off_departure.py`

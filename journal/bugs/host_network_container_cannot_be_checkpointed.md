@@ -12,6 +12,6 @@ gives none for any container of a containerd pod but the sandbox either.
 **Runs.** The bug showed in each of the tester's runs. Control (own networks) and plain runc: the checkpoint succeeds. These runs were on Linux 6.18
 with podman, runc and CRIU 4.2. The trigger also showed it on Debian's kernel with Debian's CRIU, in the emulator.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** For a container with no enrolment, the runtime departs the VM of its namespace for as long as the dump takes. Only the container's own processes are roused.
 
 **Test.** `tests/bugs/migration/host_network_container_cannot_be_checkpointed.py`

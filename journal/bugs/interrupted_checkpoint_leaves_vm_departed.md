@@ -14,6 +14,6 @@ one `arrive`, does the same.
 **Runs.** The bug showed in each of the tester's runs. Control: rings, and ECONNRESET. Plain TCP has no rings or crash errors to compare. These runs
 were on Linux 6.18 with podman, runc and CRIU 4.2. The trigger also showed it on Debian's kernel with Debian's CRIU, in the emulator.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** The runtime holds a lock that runc and CRIU inherit. The agent stores that the departure is for a dump, and calls it off once the lock is free, even if the runtime was killed or the agent was away. The images of an interrupted `--leave-running` checkpoint have their connections outdated at the restore.
 
 **Test.** `tests/bugs/migration/interrupted_checkpoint_leaves_vm_departed.py`

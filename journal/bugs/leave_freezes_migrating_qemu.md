@@ -12,6 +12,6 @@ sends `migrate-continue` or `migrate_cancel`.
 
 **Runs.** The bug showed in each of the tester's runs. Control: the VM runs on the new host. Plain TCP does not apply.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** `agent leave` spares a VM that has departed or is arriving. An uninstall or `vm remove` first cancels the migration, so that the VM runs on where it was.
 
 **Test.** `tests/bugs/migration/leave_freezes_migrating_qemu.py`

@@ -10,6 +10,6 @@
 
 **Runs.** The bug showed in each of the tester's runs. Control: both VMs. Plain TCP does not apply.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** The records of such VMs are rows of the agent's one table, and so are exported with the rest.
 
 **Test.** `tests/bugs/agent/lost_store_forgets_qemu_vms.py`

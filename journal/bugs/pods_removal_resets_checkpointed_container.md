@@ -12,6 +12,8 @@ off. The infra container's `delete` then reports the VM's end.
 **Runs.** The bug showed in each of the tester's runs. Control (no pod): whole. Plain runc with the pod: whole. These runs were on Linux 6.18 with
 podman, runc and CRIU 4.2. The trigger also showed it on Debian's kernel with Debian's CRIU, in the emulator.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** A pod that has only its infra container left stays departed until another container joins it. The new pod's registration is put off until its first container is restored or starts.
+
+**What is left.** A pod in which another container runs on is present again, so its removal resets all its connections. So is one whose infra container has a name of the operator's, since podman marks it in no other way.
 
 **Test.** `tests/bugs/migration/pods_removal_resets_checkpointed_container.py`

@@ -13,6 +13,6 @@ that it restores.
 **Runs.** The bug showed in each of the tester's runs. Control: kept. Plain TCP sends nothing here, and was not run. The trigger also showed it on
 Debian's kernel with Debian's CRIU, in the emulator.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** A new worker watches each departed VM that is not yet awaited. It also resets no connection in one that is.
 
 **Test.** `tests/bugs/migration/reload_forgets_to_watch_for_dump.py`

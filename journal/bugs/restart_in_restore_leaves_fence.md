@@ -14,6 +14,6 @@ nftables tables are still in the container. A new connection that the container 
 **Runs.** The bug showed in each of the tester's runs. Control (no restart): an error at once. Plain runc has no fence, and was not run. These runs
 were on Linux 6.18 with podman, runc and CRIU 4.2. The trigger also showed it on Debian's kernel with Debian's CRIU, in the emulator.
 
-**Not fixed.** No fix has been tried yet.
+**Fix.** The agent stores each fence until it has lifted it. It does so by itself once a container runs in that namespace and no runtime is at work there.
 
 **Test.** `tests/bugs/migration/restart_in_restore_leaves_fence.py`

@@ -1,6 +1,9 @@
 #include "control/checkpoint.hpp"
 
+#include <fcntl.h>
+
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <random>
 #include <set>
@@ -18,6 +21,7 @@ using nlohmann::json;
 constexpr char kFileName[] = "nearwire.json";
 constexpr char kStreamPrefix[] = "tcp-stream-";
 constexpr char kRestoredFolder[] = "/run/nearwire/restored";
+constexpr char kMarks[] = "/run/nearwire/restored/at-work";
 
 // CRIU's image of a connection has two magic words, a length, a tcp_stream_entry of that length, and then the
 // queues' bytes. All fields of the entry are varints (CRIU's images/tcp-stream.proto).
@@ -89,6 +93,24 @@ fs::path file_for_path(const fs::path& netns) {
   return restored_file(sockets::cookie_of_netns(sockets::open_netns(netns).get()));
 }
 
+struct flock mark_of(uint64_t netns_cookie, int16_t kind) {
+  return {kind, SEEK_SET, static_cast<off_t>(netns_cookie), 1, 0};
+}
+
+fs::path dumped_file(uint64_t netns_cookie) {
+  return fmt::format("{}/{}.dumped", kRestoredFolder, netns_cookie);
+}
+
+std::chrono::milliseconds steady_now() {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+std::chrono::milliseconds time_left_by(const fs::path& file) {
+  int64_t due = 0;
+  std::ifstream(file) >> due;
+  return std::max(std::chrono::milliseconds(due) - steady_now(), std::chrono::milliseconds());
+}
+
 // Each file has a link beside it to its namespace.
 void forget_ended_namespaces() {
   for (const auto& entry : fs::directory_iterator(kRestoredFolder)) {
@@ -149,6 +171,34 @@ void outdate_connections(const fs::path& images) {
     each.first_bytes.received += distance;
   }
   base::replace_file(images / kFileName, {json(*saved).dump()}, 0600);
+}
+
+base::Descriptor mark_runtime_at_work(uint64_t netns_cookie) {
+  fs::create_directories(kRestoredFolder);
+  base::Descriptor file = base::open_file(kMarks, O_RDONLY | O_CREAT, 0600);
+  const struct flock mark = mark_of(netns_cookie, F_RDLCK);
+  base::check(fcntl(file.get(), F_OFD_SETLK, &mark), "cannot lock {}", kMarks);
+  base::check(fcntl(file.get(), F_SETFD, 0), "cannot pass {} on", kMarks);
+  return file;
+}
+
+bool is_runtime_at_work(uint64_t netns_cookie) {
+  const base::Descriptor file(open(kMarks, O_RDONLY | O_CLOEXEC));
+  if (!file) return errno != ENOENT;
+  struct flock mark = mark_of(netns_cookie, F_WRLCK);
+  return fcntl(file.get(), F_OFD_GETLK, &mark) != 0 || mark.l_type != F_UNLCK;
+}
+
+void note_unheard_dump(uint64_t netns_cookie, std::chrono::seconds limit) {
+  const fs::path file = dumped_file(netns_cookie);
+  for (const fs::path& each : fs::directory_iterator(kRestoredFolder)) {
+    if (each.extension() == file.extension() && time_left_by(each).count() == 0) fs::remove(each);
+  }
+  base::replace_file(file, std::to_string((steady_now() + limit).count()));
+}
+
+std::chrono::milliseconds time_left_after_dump(uint64_t netns_cookie) {
+  return time_left_by(dumped_file(netns_cookie));
 }
 
 fs::path restored_file(uint64_t netns_cookie) {

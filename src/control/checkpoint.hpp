@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/descriptor.hpp"
 #include "control/client.hpp"
 
 namespace nearwire::control {
@@ -65,6 +66,16 @@ void outdate_connections(const std::filesystem::path& images);
 // After CRIU has restored the images in `netns`. It needs no running agent.
 void note_restore(const Checkpoint& checkpoint, const std::filesystem::path& images,
                   const std::filesystem::path& netns);
+
+// A runtime holds the result while it dumps or restores a container in that namespace, and the programs that
+// it starts inherit it. So the agent can tell when all have ended, even if they were killed or it was away.
+base::Descriptor mark_runtime_at_work(uint64_t netns_cookie);
+bool is_runtime_at_work(uint64_t netns_cookie);
+
+// For a dump that no agent has heard of, so that the next one does not take the VM's end for a crash.
+void note_unheard_dump(uint64_t netns_cookie, std::chrono::seconds limit);
+// 0 if there was none, or its time is up.
+std::chrono::milliseconds time_left_after_dump(uint64_t netns_cookie);
 
 // Where `note_restore` leaves the agent a list of SavedConnections.
 std::filesystem::path restored_file(uint64_t netns_cookie);

@@ -164,6 +164,7 @@ nlohmann::json Enrolments::tell(const std::string& command, const Enrolment& enr
   for (const Enrolment& each : all_) {
     if (each.netns_cookie == enrolment.netns_cookie) request["enrolments"].push_back(each);
   }
+  request["restored_as"] = restored_as_;
   request.update(more);
   return Client::if_running(state_folder_).call(command, request);
 }
@@ -260,6 +261,7 @@ std::string Enrolments::name_for(const std::string& wanted, std::set<std::string
 void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
                        const Choices& chosen) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
+  restored_as_ = chosen.incarnation;
   const auto is_replaced = [&](const Enrolment& earlier) {
     return earlier.netns_cookie != cookie ||
            (earlier.reloader != 0 && !(without(earlier.addresses, vm.addresses).empty() &&
@@ -287,7 +289,8 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
                       0,
                       false,
                       chosen.alias.empty() ? vm.name : chosen.alias.substr(0, kLongestStem),
-                      chosen.tenant};
+                      chosen.tenant,
+                      chosen.is_infra};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
     return each.netns_cookie == cookie && each.network.empty();
@@ -409,7 +412,10 @@ void Enrolments::withdraw(const Enrolment& leaving) {
       end(heir, takes_link);
   }
   if (!heir.vm.addresses.empty())
-    !lost.empty() || !leaving.joined ? void(tell("add", heir, {{"withdraws", true}})) : note_with_agent(heir);
+    !lost.empty() || !leaving.joined
+        ? void(tell("add", heir,
+                    {{"withdraws", true}, {"disconnected_from", takes_link ? lost : Addresses()}}))
+        : note_with_agent(heir);
 }
 
 }  // namespace nearwire::control

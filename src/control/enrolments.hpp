@@ -28,11 +28,14 @@ struct Enrolment {
   bool is_heir = false;       // of the container that owned the network, whose engine may yet remove the link
   std::string own_name;       // what it asked its VM to be called. An operator's switch matches that too
   bool chose_tenant = false;  // so no network changes it
+  bool is_infra = false;      // it only holds a pod's namespaces, for containers that are enrolled too
 
+  [[nodiscard]] bool runs_programs() const { return network.empty() && !is_infra; }
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
-                                                addresses, reloader, is_heir, own_name, chose_tenant)
+                                                addresses, reloader, is_heir, own_name, chose_tenant,
+                                                is_infra)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 // The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
@@ -45,6 +48,7 @@ struct Choices {
   uint64_t incarnation = 0;  // that it had before a checkpoint
   bool only_joins = false;   // it is not under Nearwire, and so makes no VM
   std::string alias{};       // a name that it may have asked for
+  bool is_infra = false;     // see Enrolment
 };
 
 // Whether the VM's path still names the network namespace that was enrolled.
@@ -104,6 +108,7 @@ class Enrolments {
   std::filesystem::path state_folder_;
   base::Descriptor lock_;
   std::vector<Enrolment> all_;
+  uint64_t restored_as_ = 0;  // the incarnation of the container that is being enrolled
   bool has_recalled_namespace_ = false;
   bool has_only_agent_ = false;  // the files cannot be changed, so the agent's copy takes their place
 };

@@ -53,6 +53,12 @@ std::string library_under(const std::string& prefix) {
   return fmt::format("{}{}/{}", prefix, kParts, front::kLibraryName);
 }
 
+// Podman names it after its pod's id, and marks it in no other way.
+bool is_name_of_infra(std::string_view name) {
+  constexpr size_t kShortId = 12;
+  return name.find_first_not_of("0123456789abcdef") == kShortId && name.substr(kShortId) == "-infra";
+}
+
 bool has_option(const json& mount, const char* option) {
   const json options = mount.value("options", json::array());
   return std::count(options.begin(), options.end(), option) > 0;
@@ -138,11 +144,13 @@ std::string Bundle::tenant() const {
 }
 
 control::Choices Bundle::choices() const {
-  if (pod()) return {};
+  if (const std::optional<Pod> its_pod = pod())
+    return {.is_infra = its_pod->is_sandbox && !its_pod->always_has_sandbox};
   return {.name = !annotation(kName).empty(),
           .tenant = !annotation(kTenant).empty() || !doubted_.value(kTenant, "").empty(),
           .only_joins = !is_adopted(),
-          .alias = doubted_.value(kName, "")};
+          .alias = doubted_.value(kName, ""),
+          .is_infra = is_name_of_infra(annotation(kDefaultName))};
 }
 
 fs::path Bundle::root() const {

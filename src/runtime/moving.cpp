@@ -1,14 +1,17 @@
 #include "runtime/moving.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 #include "control/checkpoint.hpp"
 #include "runtime/builds.hpp"
 #include "runtime/bundle.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::runtime {
 namespace {
@@ -17,12 +20,40 @@ namespace fs = std::filesystem;
 using control::Checkpoint;
 using nlohmann::json;
 
+// Lies among the images of a container that runs on, until their connections have been outdated.
+constexpr char kRunsOn[] = "nearwire-runs-on";
+
 control::Client agent() {
   return control::Client::if_running(state_folder());
 }
 
 fs::path images_of(const Arguments& call) {
   return fs::absolute(call.option("image-path", "", "checkpoint"));
+}
+
+std::string netns_of(int pid) {
+  return fmt::format("/proc/{}/ns/net", pid);
+}
+
+uint64_t cookie_of(const std::string& netns) {
+  return sockets::cookie_of_netns(sockets::open_netns(netns).get());
+}
+
+void outdate_if_run_on(const fs::path& images) {
+  if (!fs::exists(images / kRunsOn)) return;
+  control::outdate_connections(images);
+  fs::remove(images / kRunsOn);
+}
+
+// The VM of a container that has no enrolment, such as the host or a pod of containerd's. It may be null.
+json vm_around(int pid) {
+  const std::string netns = netns_of(pid);
+  const json status = agent().status();
+  for (const json& vm : status.at("vms")) {
+    if (std::error_code absent; fs::equivalent(vm.value("netns", ""), netns, absent))
+      return {{"name", vm.at("name")}, {"container", cookie_of(netns)}};
+  }
+  return nullptr;
 }
 
 template <typename Step>
@@ -47,6 +78,7 @@ json state_after_restore(const Arguments& call, const RealRuntime& runtime) {
 class Restore {
  public:
   Restore(Arguments& call, const RealRuntime& runtime) : call_(call), runtime_(runtime) {
+    outdate_if_run_on(images_of(call));
     attempt(call, [&] {
       Bundle bundle(call.option("bundle", "b", "."));
       netns_ = bundle.given_netns();
@@ -56,7 +88,13 @@ class Restore {
       saved_ = Checkpoint::read(images_of(call));
       if (saved_) allow_nearwires_locks(call, *saved_);
     });
-    set_fence(true);
+    attempt(call, [&] {
+      if (!saved_ || netns_.empty()) return;
+      mark_ = control::mark_runtime_at_work(cookie_of(netns_));
+      // A runtime in the foreground lasts as long as its container.
+      base::check(fcntl(mark_.get(), F_SETFD, FD_CLOEXEC), "cannot keep a descriptor");
+      set_fence(true);
+    });
   }
 
   // `state` is null if the restore has failed. The fence then stays, since there may be another try.
@@ -91,14 +129,13 @@ class Restore {
   void enrol(const json& state) const {
     const Bundle bundle(state.at("bundle").get<std::string>());
     const std::optional<control::VmSpec> vm = bundle.vm(state.at("pid"));
+    const std::string netns = vm ? vm->netns : netns_of(state.at("pid"));
+    if (saved_) attempt(call_, [&] { control::note_restore(*saved_, images_of(call_), netns); });
     if (!vm) return;
     control::Choices choices = bundle.choices();
-    if (saved_) {
-      attempt(call_, [&] { control::note_restore(*saved_, images_of(call_), vm->netns); });
-      // A copy with other addresses is another VM.
-      if (control::without(saved_->addresses, vm->addresses) != saved_->addresses)
-        choices.incarnation = saved_->incarnation;
-    }
+    // A copy with other addresses is another VM.
+    if (saved_ && control::without(saved_->addresses, vm->addresses) != saved_->addresses)
+      choices.incarnation = saved_->incarnation;
     control::Enrolments(state_folder()).enrol(holder_of(call_), "", *vm, choices);
   }
 
@@ -106,6 +143,7 @@ class Restore {
   const RealRuntime& runtime_;
   std::string netns_;
   std::optional<Checkpoint> saved_;
+  base::Descriptor mark_;
 };
 
 }  // namespace
@@ -124,27 +162,46 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
 
   if (!parts.empty()) attempt(call, [&] { save_parts(parts, images_of(call)); });
   json vm;
+  base::Descriptor mark;
+  bool is_enrolled = false;
   attempt(call, [&] {
     const auto enrolment = control::Enrolments(state_folder()).find_or_recall(holder_of(call));
-    if (!enrolment) return;
-    vm = {{"name", enrolment->vm.name}, {"container", enrolment->netns_cookie}};
-    const Checkpoint made = control::prepare_checkpoint(agent(), vm, images_of(call), limit);
+    is_enrolled = enrolment.has_value();
+    if (enrolment) vm = {{"name", enrolment->vm.name}, {"container", enrolment->netns_cookie}};
+    if (!enrolment && !parts.empty()) vm = vm_around(state.at("pid"));
+  });
+  const fs::path images = images_of(call);
+  const bool runs_on = call.has_flag("--leave-running");
+  fs::remove(images / kRunsOn);
+  if (vm.is_null()) return runtime.run(call.words);
+  if (fs::create_directories(images)) fs::permissions(images, fs::perms::owner_all);
+  if (runs_on) base::replace_file(images / kRunsOn, "");
+  vm["for_dump"] = true;
+  if (!is_enrolled) vm["root"] = state.at("pid");
+  bool is_heard = false;
+  attempt(call, [&] {
+    mark = control::mark_runtime_at_work(vm.at("container"));
+    // A VM that is not the container's stays here, so nobody need wait for it.
+    const Checkpoint made =
+        control::prepare_checkpoint(agent(), vm, images, is_enrolled ? limit : std::chrono::seconds());
+    is_heard = true;
     allow_nearwires_locks(call, made);
     control::expect_detached(made.still_tied);
   });
   int status = runtime.run(call.words);
-  if (vm.is_null()) return status;
-  if (status == 0 && call.has_flag("--leave-running")) {
+  if (status == 0 && runs_on) {
     status = EXIT_FAILURE;  // unless the images are safe to restore
     attempt(call, [&] {
-      control::outdate_connections(images_of(call));
+      outdate_if_run_on(images);
       status = 0;
     });
   }
+  const bool has_left_vm = status == 0 && !runs_on && is_enrolled;
+  if (has_left_vm && !is_heard) attempt(call, [&] { control::note_unheard_dump(vm.at("container"), limit); });
   attempt(call, [&] {
-    const bool has_ended = status == 0 && !call.has_flag("--leave-running");
-    if (!has_ended || !control::Enrolments(state_folder()).suspend(holder_of(call)))
-      agent().call("arrive", vm);
+    if (has_left_vm && control::Enrolments(state_folder()).suspend(holder_of(call))) return;
+    mark.reset();
+    agent().call("arrive", vm);
   });
   return status;
 }

@@ -7,6 +7,7 @@
 #include "agent/fleet/message.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "control/checkpoint.hpp"
 #include "protocol/wire/far_addresses.hpp"
 
 namespace nearwire::agent {
@@ -116,7 +117,8 @@ void Registry::restore(const VmRecord& record, State state) {
     if (!netns) {
       if (record.departed) remember(record);
       with_.crashes.lose(monitored(record.spec, record.run_in_fleet()),
-                         record.discovered ? Exit::kStopped : Exit::kEnded);
+                         record.discovered ? Exit::kStopped : Exit::kEnded,
+                         control::time_left_after_dump(record.netns_cookie));
       base::fail("its namespace has gone from {}", record.spec.netns);
     }
     // Its addresses are not checked: another VM may have got one while it was leaving.

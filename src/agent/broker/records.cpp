@@ -41,7 +41,7 @@ Records RecordTable::read(const base::Table::Rows& rows) {
 void RecordTable::replace(const Records& records) {
   base::Table::Rows rows;
   json rest = records;
-  for (const char* list : {"vms", "released", "unseen_deaths", "orders", "grants", "former"})
+  for (const char* list : {"vms", "released", "unseen_deaths", "orders", "grants", "former", "machines"})
     rest.erase(list);
   for (const auto& [field, value] : rest.items()) rows[field] = value.dump();
   for (const VmRecord& vm : records.vms) rows[key_of(List::kVms, vm)] = json(vm).dump();
@@ -51,6 +51,11 @@ void RecordTable::replace(const Records& records) {
     rows[key_of(List::kUnseenDeaths, dead.vm)] = json(dead).dump();
   for (const Order& order : records.orders) rows[key_of_order(order.netns_cookie)] = json(order).dump();
   for (const Grant& grant : records.grants) rows[key_of(grant)] = json(grant).dump();
+  // Release 0.4.0 knows nothing of QEMU, so its records leave those as they were.
+  for (const json& machine : records.has_orders ? records.machines : read().machines) {
+    if (const auto name = "/vm/name"_json_pointer; machine.contains(name) && machine[name].is_string())
+      rows[key_of_machine(machine[name])] = machine.dump();
+  }
   table_.replace(std::move(rows));
 }
 

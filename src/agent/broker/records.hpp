@@ -90,10 +90,11 @@ struct Records {
   std::vector<Grant> grants{};
   // VMs that had departed or that a leave has let go, while their crashes may yet be reported here.
   std::vector<VmRecord> former{};
+  std::vector<nlohmann::json> machines{};  // each a qemu::MachineRecord
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
                                                 crashed_namespaces, removed_containers, home_cores, orders,
-                                                has_orders, grants, former)
+                                                has_orders, grants, former, machines)
 
 class RecordTable {
  public:
@@ -104,6 +105,7 @@ class RecordTable {
 
   static std::string key_of(List list, const VmRecord& record);
   static std::string key_of(const Grant& grant);
+  static std::string key_of_machine(const std::string& name) { return "machines/" + name; }
   static std::string key_of_order(uint64_t netns_cookie);
 
   // Leaves out any row that is damaged.

@@ -34,6 +34,18 @@ constexpr char kFence[] = "nearwire-fence";
 constexpr char kEarlyFence[] = "nearwire-early-fence";
 constexpr auto kEarlyFenceLasts = 60s;  // until the engine has called its runtime
 
+constexpr char kDeparture[] = "departure";
+constexpr auto kBetweenLooks = 100ms;  // at loose ends
+
+// Otherwise it is an empty pod, or has only its links.
+bool may_run_programs(const std::vector<control::Enrolment>& enrolments) {
+  return enrolments.empty() || std::ranges::any_of(enrolments, &control::Enrolment::runs_programs);
+}
+
+bool runs_on(const Vm& vm) {
+  return may_run_programs(vm.enrolments) && !control::is_runtime_at_work(vm.netns_cookie);
+}
+
 std::shared_ptr<Fence> fence_in(const std::string& netns, const char* table) {
   const base::NetnsVisit visit(sockets::open_netns(netns).get());
   return std::make_shared<Fence>(table);
@@ -47,17 +59,30 @@ void after(asio::io_context& loop, Clock::duration time, std::function<void()> a
 }  // namespace
 
 Checkpoints::Checkpoints(asio::io_context& loop, Registry& registry, fleet::CrashMonitor& crashes,
-                         const std::filesystem::path& state_folder)
+                         const std::filesystem::path& state_folder, const std::filesystem::path& store,
+                         std::function<void()> find_vms)
     : loop_(loop),
       registry_(registry),
       crashes_(crashes),
+      find_vms_(std::move(find_vms)),
+      loose_ends_file_(store / "moves"),
       errands_(loop, kMostThreads, Errands::Growth::kAtOnce),
       fencings_(loop),
       mounts_(loop) {
+  if (exists(loose_ends_file_)) loose_ends_.emplace(loose_ends_file_);
+  // Once the registry has its VMs back.
+  asio::post(loop, [this] {
+    look_after_loose_ends();
+    const std::vector<fleet::AddressRecord> awaited = crashes_.awaited();
+    for (const auto& [name, vm] : registry_.members()) {
+      if (vm->netns && std::ranges::count(awaited, vm->run, &fleet::AddressRecord::incarnation) == 0)
+        begin_watch_for_dump(*vm);
+    }
+  });
   if (state_folder != control::kMachineStateFolder) return;
   mounts_.assign(base::open_file("/proc/self/mountinfo", O_RDONLY).release());
   await_mounts();
-  // Once the registry has its VMs back. A restore may have begun while there was no worker.
+  // A restore may have begun while there was no worker.
   asio::post(loop, [this] {
     for (const auto& [name, vm] : registry_.members()) namespaces_.insert(vm->spec.netns);
     look_for_namespaces();
@@ -65,10 +90,18 @@ Checkpoints::Checkpoints(asio::io_context& loop, Registry& registry, fleet::Cras
 }
 
 bool Checkpoints::obey(const std::string& command, const json& request, const Respond& respond) {
-  if (command == "detach") {
+  const bool is_for_dump = request.value("for_dump", false);
+  if (command == "depart") return note_departure(registry_.vm(request.at("name")), is_for_dump), false;
+  if (command == "arrive" && is_for_dump) {
+    tie_up_loose_ends();
+    // It runs on in somebody else's departure.
+    if (const Vm& vm = registry_.vm(request.at("name")); runs_on(vm))
+      crashes_.await_restore(vm.spec.name, 0s);
+    respond([] { return json::object(); });
+  } else if (command == "detach") {
     detach(departed(request.at("name")), respond);
   } else if (command == "checkpoint") {
-    checkpoint(departed(request.at("name")), request.at("seconds"), respond);
+    checkpoint(departed(request.at("name")), request, respond);
   } else if (command == "fence") {
     fence(request, respond);
   } else {
@@ -77,8 +110,30 @@ bool Checkpoints::obey(const std::string& command, const json& request, const Re
   return true;
 }
 
+bool Checkpoints::put_off(const control::VmSpec& vm, uint64_t netns_cookie,
+                          const std::vector<control::Enrolment>& enrolments) {
+  if (may_run_programs(enrolments) || registry_.in_namespace(netns_cookie) != nullptr)
+    return put_off_.erase(netns_cookie), false;
+  // Each host has a default tenant of its own.
+  const bool is_awaited = std::ranges::any_of(crashes_.awaited(), [&](const fleet::AddressRecord& each) {
+    return std::ranges::count(vm.addresses, each.key.address.text()) > 0 &&
+           (each.key.tenant == fleet::hash_of(vm.tenant) || vm.tenant == control::machines_tenant());
+  });
+  if (is_awaited && put_off_.insert(netns_cookie).second)
+    after(loop_, kEarlyFenceLasts, [=, this] { stop_putting_off(netns_cookie); });
+  return is_put_off(netns_cookie);
+}
+
+void Checkpoints::stop_putting_off(uint64_t netns_cookie) {
+  if (!is_put_off(netns_cookie)) return;
+  if (control::is_runtime_at_work(netns_cookie))
+    return after(loop_, 1s, [=, this] { stop_putting_off(netns_cookie); });
+  put_off_.erase(netns_cookie);
+  find_vms_();
+}
+
 uint64_t Checkpoints::incarnation_for(const control::VmSpec& vm, const json& request) const {
-  if (request.value("/enrolments/0/network"_json_pointer, "").empty() ||
+  if (may_run_programs(request.value("enrolments", std::vector<control::Enrolment>())) ||
       registry_.members().contains(vm.name))
     return 0;
   for (const fleet::AddressRecord& awaited : crashes_.awaited()) {
@@ -90,9 +145,7 @@ uint64_t Checkpoints::incarnation_for(const control::VmSpec& vm, const json& req
 }
 
 void Checkpoints::note_registration(const control::VmSpec& vm, const json& request) {
-  const json enrolments = request.value("enrolments", json::array());
-  const auto is_plugins = [](const json& each) { return !each.value("network", "").empty(); };
-  if (!enrolments.empty() && std::all_of(enrolments.begin(), enrolments.end(), is_plugins)) return;
+  if (!may_run_programs(request.value("enrolments", std::vector<control::Enrolment>()))) return;
   std::error_code gone;
   for (const std::string& netns : std::set(fenced_early_)) {
     if (std::filesystem::equivalent(netns, vm.netns, gone)) lift_early_fence(netns);
@@ -105,9 +158,58 @@ const Vm& Checkpoints::departed(const std::string& name) const {
   return vm;
 }
 
-void Checkpoints::detach(const Vm& vm, const Respond& respond) {
-  if (vm.spec.pid != 0 && watched_.emplace(vm.id, vm.admission).second)
+// Anybody else's departure lasts until its own arrival, whether it came before the dump's or after.
+void Checkpoints::note_departure(const Vm& vm, bool is_for_dump) {
+  if (!is_for_dump || vm.is_here())
+    note_loose_end(kDeparture, vm.netns_cookie, is_for_dump ? vm.spec.netns : "");
+}
+
+// An empty path takes it off.
+void Checkpoints::note_loose_end(const char* kind, uint64_t netns_cookie, const std::string& netns) {
+  if (!loose_ends_ && netns.empty()) return;
+  if (!loose_ends_) loose_ends_.emplace(loose_ends_file_);
+  loose_ends_->put(fmt::format("{} {}", netns_cookie, kind), netns);
+  look_after_loose_ends();
+}
+
+void Checkpoints::look_after_loose_ends() {
+  if (!loose_ends_ || loose_ends_->rows().empty() || std::exchange(is_looking_after_, true)) return;
+  after(loop_, kBetweenLooks, [this] {
+    is_looking_after_ = false;
+    tie_up_loose_ends();
+    look_after_loose_ends();
+  });
+}
+
+void Checkpoints::tie_up_loose_ends() {
+  if (!loose_ends_) return;
+  for (const auto& [key, netns] : base::Table::Rows(loose_ends_->rows())) {
+    const uint64_t cookie = std::strtoull(key.c_str(), nullptr, 10);
+    const Vm* const vm = registry_.in_namespace(cookie);
+    const bool is_over = vm != nullptr && runs_on(*vm);
+    if (key.ends_with(kFence)) {
+      if (std::error_code gone; is_over || !std::filesystem::exists(netns, gone)) lift_fences(netns, cookie);
+    } else if (vm == nullptr || !vm->is_away()) {
+      note_loose_end(kDeparture, cookie, "");
+    } else if (is_over) {
+      const std::string name = vm->spec.name;
+      try {
+        registry_.roll_back_departure(name);
+      } catch (const std::exception& error) {
+        log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
+      }
+      note_loose_end(kDeparture, cookie, "");
+    }
+  }
+}
+
+void Checkpoints::begin_watch_for_dump(const Vm& vm) {
+  if (vm.spec.pid != 0 && life::has_departed(vm.state) && watched_.emplace(vm.id, vm.admission).second)
     watch_for_dump(vm.id, vm.admission, false);
+}
+
+void Checkpoints::detach(const Vm& vm, const Respond& respond) {
+  begin_watch_for_dump(vm);
   // A process can stall any look into it, and that must not hold up a departure.
   const auto answer = [respond, is_given = std::make_shared<bool>()](const std::vector<int>& still_tied) {
     if (!std::exchange(*is_given, true)) respond([&] { return json{{"still_tied", still_tied}}; });
@@ -135,13 +237,14 @@ void Checkpoints::watch_for_dump(VmId id, uint64_t admission, bool was_traced) {
   after(loop_, pause, [=, this] { watch_for_dump(id, admission, is_traced); });
 }
 
-void Checkpoints::checkpoint(const Vm& vm, const json& seconds, const Respond& respond) {
+void Checkpoints::checkpoint(const Vm& vm, const json& request, const Respond& respond) {
+  const json& seconds = request.at("seconds");
   if (!seconds.is_number_unsigned() || seconds > control::kLongestMove.count())
     base::fail("a move may take up to {} seconds", control::kLongestMove.count());
   crashes_.await_restore(vm.spec.name, std::chrono::seconds(seconds.get<int64_t>()));
   errands_.add(
-      [netns = vm.netns, spec = vm.spec]() -> json {
-        control::Checkpoint made = pack(*netns, kDetachingForDump);
+      [netns = vm.netns, spec = vm.spec, root = request.value("root", 0)]() -> json {
+        control::Checkpoint made = pack(*netns, root, kDetachingForDump);
         made.incarnation = spec.incarnation;
         made.addresses = spec.addresses;
         return made;
@@ -155,14 +258,28 @@ void Checkpoints::fence(const json& request, const Respond& respond) {
   std::vector<Address> addresses;
   for (const std::string address : request.value("addresses", json::array()))
     addresses.push_back(Address::parse(address));
+  const base::Descriptor opened = sockets::try_open_netns(netns);
+  if (!opened) return respond([] { return json::object(); });  // an agent in a pod lacks the host's mounts
+  const uint64_t cookie = sockets::cookie_of_netns(opened.get());
   if (request.value("on", true)) {
+    lifting_.erase(cookie);
+    note_loose_end(kFence, cookie, netns);
     change_fence(netns, kFence, [addresses](Fence& fence) {
       fence.raise(addresses, std::chrono::system_clock::now() + control::kUsualMove);
     });
   } else {
-    for (const char* table : {kFence, kEarlyFence}) change_fence(netns, table, &Fence::lift);
+    lift_fences(netns, cookie);
   }
   respond([] { return json::object(); });
+}
+
+void Checkpoints::lift_fences(const std::string& netns, uint64_t netns_cookie) {
+  if (!lifting_.insert(netns_cookie).second) return;
+  for (const char* table : {kFence, kEarlyFence}) change_fence(netns, table, &Fence::lift);
+  fencings_.add([] {},
+                [=, this](std::future<void>) {
+                  if (lifting_.erase(netns_cookie) != 0) note_loose_end(kFence, netns_cookie, "");
+                });
 }
 
 void Checkpoints::change_fence(const std::string& netns, const char* table,

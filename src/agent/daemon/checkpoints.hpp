@@ -5,6 +5,9 @@
 //   control::Checkpoint.
 //               With 0 `seconds`, the end of its process is still a crash
 //   fence       raises or lifts a sockets::Fence in the namespace that it is restored in
+//
+// A runtime may be killed, or find the agent away when it has finished. So a departure `for_dump` and a fence
+// are stored, and each ends by itself once no runtime is at work in its namespace and a container runs there.
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
@@ -21,12 +24,18 @@ class Checkpoints {
 
   // Only the machine's own agent looks after the namespaces that an engine makes.
   Checkpoints(asio::io_context& loop, Registry& registry, fleet::CrashMonitor& crashes,
-              const std::filesystem::path& state_folder);
+              const std::filesystem::path& state_folder, const std::filesystem::path& store,
+              std::function<void()> find_vms);
 
-  // False if the command is none of its own.
+  // False if the command is none of its own. It must see each `depart` first.
   bool obey(const std::string& command, const nlohmann::json& request, const Respond& respond);
-  // The CNI plugin registers a container before anything can tell that it is being restored. One that has the
-  // address of an awaited VM counts as that VM. 0 for any other request.
+  // The CNI plugin or a pod's infra container registers a namespace before anything can tell whether a
+  // restore follows. If it has an awaited VM's address, that is put off until its first container starts or
+  // is restored. `find_vms` is called if no runtime has said so in a minute.
+  bool put_off(const control::VmSpec& vm, uint64_t netns_cookie,
+               const std::vector<control::Enrolment>& enrolments);
+  [[nodiscard]] bool is_put_off(uint64_t netns_cookie) const { return put_off_.contains(netns_cookie); }
+  // Where it cannot be put off, it counts as that VM. 0 for any other request.
   [[nodiscard]] uint64_t incarnation_for(const control::VmSpec& vm, const nlohmann::json& request) const;
   // Whoever else registers a VM has restored its sockets, or has none to restore. Its resets may go out.
   void note_registration(const control::VmSpec& vm, const nlohmann::json& request);
@@ -34,7 +43,14 @@ class Checkpoints {
  private:
   [[nodiscard]] const Vm& departed(const std::string& name) const;
   void detach(const Vm& vm, const Respond& respond);
-  void checkpoint(const Vm& vm, const nlohmann::json& seconds, const Respond& respond);
+  void checkpoint(const Vm& vm, const nlohmann::json& request, const Respond& respond);
+  void stop_putting_off(uint64_t netns_cookie);
+  void note_departure(const Vm& vm, bool is_for_dump);
+  void note_loose_end(const char* kind, uint64_t netns_cookie, const std::string& netns);
+  void tie_up_loose_ends();
+  void look_after_loose_ends();
+  void lift_fences(const std::string& netns, uint64_t netns_cookie);
+  void begin_watch_for_dump(const Vm& vm);
   void fence(const nlohmann::json& request, const Respond& respond);
   void change_fence(const std::string& netns, const char* table, std::function<void(sockets::Fence&)> change);
   void watch_for_dump(VmId id, uint64_t admission, bool was_traced);
@@ -47,6 +63,12 @@ class Checkpoints {
   asio::io_context& loop_;
   Registry& registry_;
   fleet::CrashMonitor& crashes_;
+  std::function<void()> find_vms_;
+  std::set<uint64_t> put_off_;
+  std::filesystem::path loose_ends_file_;
+  std::optional<base::Table> loose_ends_;  // a namespace's path, by the kind and its cookie
+  bool is_looking_after_ = false;
+  std::set<uint64_t> lifting_;
   Errands errands_;
   Errands fencings_;  // one at a time, so that they keep their order
   asio::posix::stream_descriptor mounts_;

@@ -69,11 +69,11 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"error", error.what()}});
 }
 
-fleet::CrashMonitor::Registered incarnations_in(const Records& records, const std::filesystem::path& store) {
+fleet::CrashMonitor::Registered incarnations_in(const Records& records) {
   fleet::CrashMonitor::Registered incarnations;
   for (const VmRecord& vm : records.vms)
     incarnations.emplace(vm.run_in_fleet(), vm.departed ? 0 : vm.spec.pid);
-  for (const auto& machine : qemu::Machines::stored_in(store))
+  for (const auto& machine : qemu::Machines::stored_in(records))
     incarnations.emplace(machine.run, machine.stage == qemu::Stage::kHere ? machine.vm.pid : 0);
   return incarnations;
 }
@@ -123,7 +123,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
       quotas_{std::make_shared<Quota>(budget().value_or(AutomaticBudget::kLeast)),
               std::make_shared<Quota>(descriptors_for_vms()), std::make_shared<Quota>(kMostOffers)},
       totals_(totals_file),
-      crashes_(configuration.fleet(), store_.folder(), incarnations_in(records_, store_.folder()),
+      crashes_(configuration.fleet(), store_.folder(), incarnations_in(records_),
                [this, &loop](const std::string& name, uint64_t admission, bool unseen) {
                  asio::post(loop, [=, this] { note_gone(name, admission, unseen); });
                }),
@@ -152,7 +152,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   registry_.restore(records_);
   broker_.parties.channels().await_bells();
   link_.deliver();
-  machines_.restore();
+  machines_.restore(records_);
   registry_.in_one_step([this] {
     for (const VmRecord& vm : std::exchange(records_.vms, {})) {
       // Discovery would find a departed VM again, as a present one.
@@ -228,7 +228,7 @@ void Host::leave(bool on, bool for_removal) {
   if (!on) return find_vms();
   discovery_.reset();
   enrolments_ = {};
-  for (const auto& [name, machine] : std::map(machines_.all())) machines_.remove(name, false, false, {});
+  machines_.leave(for_removal);
   registry_.in_one_step([this] {
     for (const VmRecord& vm : registry_.records()) {
       if (registry_.vm(vm.spec.name).is_here() && !vm.spec.netns.empty()) registry_.release(vm.spec.name);
@@ -237,13 +237,16 @@ void Host::leave(bool on, bool for_removal) {
 }
 
 void Host::admit_waiting_containers() {
-  if (base::is_ready(enrolments_)) containers_.catch_up(enrolments_.get());
+  if (!base::is_ready(enrolments_)) return;
+  Containers::Files files = enrolments_.get();
+  std::erase_if(files.enrolments,
+                [this](const auto& each) { return checkpoints_.is_put_off(each.netns_cookie); });
+  containers_.catch_up(files);
 }
 
 void Host::repair() {
   store_.records().put("home_cores", local_.homes().cores_in_use());
   store_.repair();
-  machines_.repair();
   registry_.tidy();
 }
 
@@ -387,8 +390,8 @@ void Host::begin(const json& request, const Server::Reply& reply) {
   }
   const std::string command = request.at("command");
   if (obey_for_machine(request, responder(reply))) return;
-  if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
   if (checkpoints_.obey(command, request, responder(reply))) return;
+  if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
   if (command == "reload") return handlers_.reload(responder(reply));
   if (command == "connections") return list_connections(request.at("name"), reply);
   const auto as_result = [](const json& result) { return text_of({{"result", result}}); };
@@ -480,6 +483,11 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     enrolments = earlier->enrolments;
   }
   if (is_automatic && !is_containers) orders_.amend(spec, cookie);
+  if (spec.incarnation == 0 && checkpoints_.is_put_off(cookie))
+    spec.incarnation = request.value("restored_as", uint64_t{0});
+  // Discovery would register it meanwhile, with another tenant.
+  if (checkpoints_.put_off(spec, cookie, is_containers && !discovery_ ? enrolments : decltype(enrolments)()))
+    return {{"incarnation", 0}};
   if (spec.incarnation == 0) spec.incarnation = checkpoints_.incarnation_for(spec, request);
   checkpoints_.note_registration(spec, request);
   if (is_containers) {
@@ -492,6 +500,8 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     enrolments = std::move(at_removal);
   if (!enrolments.empty()) registry_.note_enrolments(spec.name, std::move(enrolments));
   const Vm& added = registry_.vm(spec.name);
+  for (const std::string address : request.value("disconnected_from", json::array()))
+    crashes_.note_disconnection(spec.name, sockets::Address::parse(address));
   if (!is_automatic) orders_.note(added.record(), !keeps_tenant);
   save_own_records();
   answer["incarnation"] = added.spec.incarnation;
@@ -541,6 +551,8 @@ json Host::obey(const std::string& command, const json& request) {
     return add(request, command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived);
   }
   if (command == "note_enrolments") {
+    if (checkpoints_.is_put_off(request.value("container", uint64_t{0})))
+      return add(request, Registry::Entrance::kAdded);
     if (containers_.stays_removed(request.value("container", uint64_t{0}), request.at("enrolments")))
       save_own_records();
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();

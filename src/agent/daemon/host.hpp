@@ -104,8 +104,11 @@ class Host {
   Registry& registry_ = broker_.registry;
   Orders orders_{store_.records(), registry_, records_};
   Containers containers_{loop_, registry_, orders_, records_.removed_containers};
-  Checkpoints checkpoints_{loop_, registry_, crashes_, state_folder_};
-  qemu::Machines machines_{{rota_, registry_, crashes_, totals_, link_.to_broker(), store_.folder()}};
+  Checkpoints checkpoints_{loop_, registry_, crashes_, state_folder_, store_.folder(), [this] {
+                             if (!records_.adjustments.has_left) find_vms();
+                           }};
+  qemu::Machines machines_{{rota_, registry_, crashes_, totals_, link_.to_broker(), store_.records(),
+                            [this] { store_.export_changes(); }}};
   TrafficMeter meter_;
   Sampler sampler_{loop_, registry_, meter_, settings_.name};
   std::optional<Discovery> discovery_;

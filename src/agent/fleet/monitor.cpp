@@ -51,7 +51,6 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
     if (record.host == HostBoot{Endpoint(), identity_.self.boot}) record.host = identity_.self;
     if (record.host.boot == identity_.self.boot) record.anchor = present_anchor(record, registered);
     if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
-    index_if_awaited(record.key);
   }
   if (stored.address == identity_.self.endpoint.address) {
     node_.directory().take_changes();  // they are stored already
@@ -165,7 +164,6 @@ void CrashMonitor::commit() {
   if (!of_dead.empty()) relay({}, std::move(of_dead));
   if (effects.overhear_until) overhearer_.listen_until(*effects.overhear_until, true);
   if (effects.overhear_strays_until) overhearer_.listen_until(*effects.overhear_strays_until, false);
-  for (const AddressRecord& record : effects.changes.records) index_if_awaited(record.key);
   store_.save(effects.changes.records, node_.directory(), steady_now());
   for (const Endpoint& host : effects.fell_silent) log::warning("host_silent", {{"peer", host.text()}});
   for (const Endpoint& host : effects.returned) log::info("host_returned", {{"peer", host.text()}});

@@ -70,6 +70,8 @@ class CrashMonitor {
   // The VM is leaving, and has other addresses or another process. Once it has been announced elsewhere, the
   // fleet hears nothing of that. With `keeps_addresses` it only gains some.
   void amend(const MonitoredVm& vm, bool keeps_addresses);
+  // The departed VM has lost its link at that address, which is missing until another host announces it.
+  void note_disconnection(const std::string& name, const Address& address);
   // The departed VM is about to be dumped. Its partners wait for `limit`, whatever becomes of its process and
   // this host. With 0, the end of its process counts again.
   void await_restore(const std::string& name, Time limit);
@@ -88,8 +90,8 @@ class CrashMonitor {
   // `dead_by`, unless a next run has been announced.
   void silence(const MonitoredVm& vm, std::chrono::milliseconds dead_by);
   // The VM was here before the agent restarted, and its namespace is not. If its process lives, that is
-  // awaited.
-  void lose(const MonitoredVm& vm, Exit exit);
+  // awaited. So is its restore, if it has been dumped meanwhile.
+  void lose(const MonitoredVm& vm, Exit exit, Time time_to_restore = {});
   // Whether the fleet has each of the VM's addresses as this incarnation's, and has not seen it end.
   [[nodiscard]] bool is_on_record(const MonitoredVm& vm) const;
 
@@ -136,7 +138,6 @@ class CrashMonitor {
   void silence_unwatched(const MonitoredVm& vm, Time seen_alive);
   void anchor_ended(const Anchor& anchor, Time seen_alive);
   void note_end(const Anchor& anchor);
-  void index_if_awaited(const AddressKey& key);
   void give_up_unclaimed(Time now);
   void overheard(const std::string& name, const std::set<Address>& senders, Time time);
 
@@ -154,7 +155,6 @@ class CrashMonitor {
   std::map<AddressKey, AddressRecord> doubted_;  // as they were before `doubt_unregistered`
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
-  std::set<AddressKey> awaited_;
   Time next_tick_ = kForever;  // as last given to the timer
   bool has_resumed_ = false;   // until then, VMs that died unseen have yet to be restored
   const Time inherited_watch_ = store_.last_pulse();

@@ -82,6 +82,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
                    seen_alive,
                    is_host};
   if (departed) node_.depart(resident, steady_now());
+  vms_[vm.name].is_being_dumped =
+      departed && std::ranges::any_of(hosted(resident), &AddressRecord::is_awaited);
   ended_.erase(vm.name);
   if (arrival == Arrival::kRestored) return;
   sweeper_.note_arrival(vm.name, left_by);  // it may have missed rulings on its way here
@@ -158,17 +160,19 @@ void CrashMonitor::await_restore(const std::string& name, Time limit) {
 
 std::vector<AddressRecord> CrashMonitor::awaited() const {
   const std::lock_guard lock(mutex_);
-  std::vector<AddressRecord> records;
-  for (const AddressKey& key : awaited_) {
-    const AddressRecord* known = node_.directory().find(key);
-    if (known != nullptr && known->is_awaited()) records.push_back(*known);
-  }
-  return records;
+  return node_.directory().awaited();
 }
 
-void CrashMonitor::index_if_awaited(const AddressKey& key) {
-  const AddressRecord* known = node_.directory().find(key);
-  known != nullptr && known->is_awaited() ? void(awaited_.insert(key)) : void(awaited_.erase(key));
+void CrashMonitor::note_disconnection(const std::string& name, const Address& address) {
+  const std::lock_guard lock(mutex_);
+  const auto found = vms_.find(name);
+  if (found == vms_.end() || !found->second.departed) return;
+  for (const AddressRecord& record : hosted(found->second.resident)) {
+    if (record.key.address != address || record.is_awaited()) continue;
+    node_.process_ended(record, steady_now());
+    std::erase(found->second.resident.keys, record.key);
+  }
+  commit();
 }
 
 bool CrashMonitor::remove(const std::string& name, Exit exit) {
@@ -258,7 +262,7 @@ void CrashMonitor::silence(const MonitoredVm& vm, Time dead_by) {
   if (!has_next_run) silence_unwatched(vm, dead_by);
 }
 
-void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {
+void CrashMonitor::lose(const MonitoredVm& vm, Exit exit, Time time_to_restore) {
   const std::lock_guard lock(mutex_);
   sweeper_.note_loss();
   const std::vector<AddressKey> keys = keys_of(vm);
@@ -267,7 +271,11 @@ void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {
     if (record.incarnation != vm.incarnation || record.is_awaited() ||
         (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;
-    if (exit == Exit::kStopped) {
+    if (time_to_restore > Time()) {
+      const Resident dumped{{record.key}, record.incarnation, awaited_for(time_to_restore)};
+      node_.directory().claim(dumped, Arrival::kNew, steady_now());
+      node_.depart(dumped, steady_now());
+    } else if (exit == Exit::kStopped) {
       node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, steady_now());
     } else if (record.anchor.pid == 0) {
       record.anchor = kExited;

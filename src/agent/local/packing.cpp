@@ -68,6 +68,17 @@ std::set<pid_t> processes_in(const Netns& netns) {
   return residents.tasks();
 }
 
+std::set<pid_t> family_of(pid_t root) {
+  std::set<pid_t> tasks;
+  for (std::vector<pid_t> left{root}; !left.empty();) {
+    const pid_t next = left.back();
+    left.pop_back();
+    if (const auto located = locate(next); located && tasks.insert(located->task).second)
+      std::ranges::copy(Process(next).children(), std::back_inserter(left));
+  }
+  return tasks;
+}
+
 // A search of the machine costs several times as much as the rest of a departure, so an evacuation shares
 // one.
 std::set<pid_t> processes_lately_in(const Netns& netns) {
@@ -101,8 +112,8 @@ std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience) 
   return detach_processes(processes_lately_in(netns), Rousing::kUnnoticed, patience);
 }
 
-control::Checkpoint pack(const Netns& netns, std::chrono::milliseconds patience) {
-  const std::set<pid_t> processes = processes_in(netns);
+control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience) {
+  const std::set<pid_t> processes = root != 0 ? family_of(root) : processes_in(netns);
   control::Checkpoint made;
   made.still_tied = detach_processes(processes, Rousing::kAnySleeper, patience);
   made.has_own_locks = std::ranges::any_of(processes, holds_lock_on_file);

@@ -8,7 +8,8 @@ namespace nearwire::agent {
 
 // Has its processes let go of their channels. Returns those that have not.
 std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience);
-// The same, and reads all that the kernel has for a Checkpoint.
-control::Checkpoint pack(const Netns& netns, std::chrono::milliseconds patience);
+// The same, and reads all that the kernel has for a Checkpoint. Unless `root` is 0, only that process and
+// its descendants are to be dumped.
+control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience);
 
 }  // namespace nearwire::agent

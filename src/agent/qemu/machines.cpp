@@ -9,8 +9,6 @@ namespace {
 using Exit = Registry::Exit;
 using nlohmann::json;
 
-constexpr char kFileName[] = "machines";
-
 void do_nothing(Operation& /*operation*/) {}
 
 }  // namespace
@@ -21,13 +19,11 @@ Machines::Machines(Surroundings surroundings)
              {with_.broker, std::bind_front(&Machines::note_boot, this),
               std::bind_front(&Machines::call_again, this)}) {}
 
-std::vector<MachineRecord> Machines::stored_in(const std::filesystem::path& store) {
-  if (!exists(store / kFileName)) return {};
-  const base::Table file(store / kFileName);
+std::vector<MachineRecord> Machines::stored_in(const Records& stored) {
   std::vector<MachineRecord> records;
-  for (const auto& [name, text] : file.rows()) {
+  for (const json& machine : stored.machines) {
     try {
-      records.push_back(json::parse(text));
+      records.push_back(machine);
     } catch (const json::exception& error) {
       log::warning("state_ignored", {{"error", error.what()}});
     }
@@ -35,8 +31,8 @@ std::vector<MachineRecord> Machines::stored_in(const std::filesystem::path& stor
   return records;
 }
 
-void Machines::restore() {
-  for (MachineRecord& record : stored_in(with_.store)) {
+void Machines::restore(const Records& stored) {
+  for (MachineRecord& record : stored_in(stored)) {
     if (record.stage == Stage::kHere) record.stage = Stage::kExpected;
     look_after(machines_[record.vm.name] = std::make_shared<Machine>(with_.rota.loop(), with_.fleet, record),
                {});
@@ -51,8 +47,8 @@ const std::shared_ptr<Machine>& Machines::named(const std::string& name) const {
 }
 
 void Machines::store(const std::string& name, std::string text) {
-  if (!records_) records_.emplace(with_.store / kFileName);
-  records_->put(name, std::move(text));
+  with_.records.table().put(RecordTable::key_of_machine(name), std::move(text));
+  with_.changed();
 }
 
 void Machines::set_stage(Machine& machine, Stage stage) {
@@ -272,13 +268,35 @@ void Machines::arrive(const std::string& name, Done done) {
 
 void Machines::remove(const std::string& name, bool has_crashed, bool ends_qemu, Done done) {
   const auto last = [this](Operation& own) { forget(*own.machine, Exit::kStopped); };
+  // libvirt has not been told of the devices, so it could not restore what it saved.
+  const auto release = [=, this](Operation& own) { let_go(own, {}, !own.machine->record.libvirt, last); };
   const auto first = [=, this](Operation& own) {
     if (ends_qemu) return own.ask([hardware = own.machine->hardware] { hardware->quit_if_empty(); }, last);
     if (has_crashed) leave_registry(*own.machine, Exit::kCrashed);
-    // libvirt has not been told of the devices, so it could not restore what it saved.
-    let_go(own, {}, !own.machine->record.libvirt, last);
+    if (own.machine->record.stage != Stage::kSending) return release(own);
+    // Nobody would allow the migration's last step, for which QEMU pauses the VM.
+    auto job = [hardware = own.machine->hardware] {
+      hardware->cancel_sending();
+      if (hardware->status().is_settled()) hardware->forbid_migration();
+    };
+    own.ask(std::move(job), release);
   };
   queue(named(name), first, std::move(done));
+}
+
+void Machines::leave(bool is_for_good) {
+  for (const auto& [name, machine] : std::map(machines_)) {
+    if (is_for_good || machine->record.stage == Stage::kHere) {
+      remove(name, false, false, {});
+    } else if (machine->record.stage == Stage::kExpected) {
+      queue(machine, [this](Operation& own) {
+        own.ask([hardware = own.machine->hardware] { return hardware->status().is_incoming(); },
+                [this](Operation& same, bool is_incoming) {
+                  if (!is_incoming) remove(same.machine->name(), false, false, {});
+                });
+      });
+    }
+  }
 }
 
 // If its processes count as dead, their peers learn from the channels of the bytes that were left unread.

@@ -20,18 +20,16 @@ class Machines {
     fleet::CrashMonitor& fleet;
     RunningTotals& totals;
     to_broker::Line broker;
-    std::filesystem::path store;  // for the records, in memory
+    RecordTable& records;
+    std::function<void()> changed;  // is called after each change to those
   };
 
   explicit Machines(Surroundings surroundings);
 
   // Those of an earlier agent, of which the fleet must hear first.
-  static std::vector<MachineRecord> stored_in(const std::filesystem::path& store);
+  static std::vector<MachineRecord> stored_in(const Records& stored);
   // Takes back those of an earlier agent.
-  void restore();
-  void repair() {
-    if (records_) records_->repair();
-  }
+  void restore(const Records& stored);
 
   // For a VM that runs or is paused, or that has new addresses.
   void add(const MachineRecord& record, Done done);
@@ -46,6 +44,8 @@ class Machines {
   void arrive(const std::string& name, Done done);
   // QEMU is told to end only if the VM has left it, or has yet to arrive.
   void remove(const std::string& name, bool has_crashed, bool ends_qemu, Done done);
+  // Begins to remove those that are not migrating, or all if the agent is about to go.
+  void leave(bool is_for_good);
 
   [[nodiscard]] const std::map<std::string, std::shared_ptr<Machine>>& all() const { return machines_; }
   [[nodiscard]] const std::shared_ptr<Machine>& named(const std::string& name) const;
@@ -77,7 +77,6 @@ class Machines {
   void call_again(const std::shared_ptr<Machine>& machine, RemoteLocal::End how);
 
   Surroundings with_;
-  std::optional<base::Table> records_;  // a host with no such VM has no file
   Stays stays_;
   std::map<std::string, std::shared_ptr<Machine>> machines_;  // by name
 };

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: An agent that has lost `/run/nearwire/live` gets its other VMs back from `state.json`, but none under QEMU.
-# Harm: operations
-# Rank: 63
+# Status: fixed
 """docs/agent.md: if the live state is lost, "a restarted agent reads state.json in its state folder".
 
 `control` keeps the live state.

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: debian-kernel
-# Fault: A checkpoint that fails or has `--leave-running` calls off a departure that the operator had made, so the container returns to rings.
-# Harm: operations
-# Rank: 55
 """After `vm depart` nothing may be written to a VM's rings until `vm arrive` (M6, M13).
 
 `control` leaves the checkpoint out.

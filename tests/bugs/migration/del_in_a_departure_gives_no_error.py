@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container's peers get no error if it is disconnected from one of its two networks while it is departed.
-# Harm: delay
-# Rank: 59
-# Why: The fleet judges a departed VM only as a whole.
+# Status: fixed
 """A container on two networks is departing when it is disconnected from one, and its departure is then called off. Its
 partner on that network gets no error.
 

@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: debian-kernel
-# Fault: A container that uses the host's network cannot be checkpointed once the host is registered.
-# Harm: operations
-# Rank: 33
-"""Such a container has no enrolment, so nearwire-runc neither departs it nor says why, and CRIU refuses its
-descriptors. docs/migration.md: "A container needs no command of Nearwire's".
+"""Such a container has no enrolment, and CRIU refuses its descriptors unless the host
+departs. docs/migration.md: "A container needs no command of Nearwire's".
 
 `control` gives the containers networks of their own. `plain` uses runc.
 """

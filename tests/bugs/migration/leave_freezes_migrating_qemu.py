@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `agent leave`, which an uninstall runs, during `vm migrate` leaves that VM paused for good on its old host.
-# Harm: delay
-# Rank: 55
-"""docs/operations.md: `agent leave` "unregisters every VM that is not migrating". It forgets one that QEMU is sending
-too, so nobody allows the last step, and `vm arrive` no longer knows the VM.
+# Status: fixed
+"""docs/operations.md: `agent leave` "unregisters every VM that is not migrating". One that QEMU is sending
+needs the agent to allow its last step.
 
 `control` leaves `agent leave` out.
 """

@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: debian-kernel
-# Fault: A container of a podman pod cannot be moved: its partners are reset when the emptied pod is removed, before the restore.
-# Harm: reset
-# Rank: 33
 """podman moves a pod's container by `checkpoint --export` and `restore --import --pod`. The infra container is never
-dumped, so nearwire-runc calls the departure off, and the old pod's end counts as a crash. docs/migration.md gives
+dumped, and its end must not count as a crash. docs/migration.md gives
 the partners 15 minutes.
 
 `plain` uses runc. `control` gives the container no pod.

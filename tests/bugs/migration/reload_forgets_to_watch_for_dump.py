@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: debian-kernel
-# Fault: If the agent reloads between a plain `vm depart` and CRIU's dump, the VM is taken for dead 1.4 s after the dump.
-# Harm: reset
-# Rank: 55
 """docs/migration-reference.md: after a `depart` without `--images` the agent notices CRIU at work, and may miss only "a
 short dump while dozens of VMs have departed".
 

@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: debian-kernel
-# Fault: If the agent is away just as a restore ends, the container's resets are dropped for 15 minutes, so a peer that writes to one of its closed connections gets no error.
-# Harm: delay
-# Rank: 50
-"""nearwire-runc asks the agent for a fence before a restore, and asks once to have it lifted. The next agent registers
-the container, and knows nothing of the fence (A1, B6).
+"""nearwire-runc asks the agent for a fence before a restore, and the agent is away as the restore ends. The next agent
+must lift the fence (A1, B6).
 
 `control` leaves the agent running.
 """
@@ -15,7 +12,7 @@ import threading
 import time
 
 from rig.box import CONTROL, run, until
-from rig.verdict import Missed
+from rig.verdict import need
 from scenarios.numbered_pair import Pair, main
 
 SERVER = "import socket; l = socket.create_server(('', 7002)); l.accept()[0].close()"
@@ -26,17 +23,18 @@ c.recv(1); time.sleep(1); c.send(b"x"); errors = select.poll(); errors.register(
 print("an error" if errors.poll(20000) else "nothing in 20 s")"""
 
 
+def has_fence():
+    return "nearwire-fence" in run("ip", "-all", "netns", "exec", "nft", "list", "tables", check=False).stdout
+
+
 def case(host):
     pair = Pair(host).start()
     pair.container("checkpoint", "reader")
-    restore = threading.Thread(target=pair.container, args=("restore", "reader"))
-    restore.start()
-    if not CONTROL:
-        while "nearwire-fence" not in run("ip", "-all", "netns", "exec", "nft", "list", "tables", check=False).stdout:
-            if not restore.is_alive():
-                raise Missed("the restore was over first")
-        host.stop_agent()
-    restore.join()
+    with pair.held("restore", "reader") as command:
+        until(has_fence, "the fence", 100)
+        if not CONTROL:
+            host.stop_agent()
+    need(command.poll() == 0, command.output())
     if not CONTROL:
         host.start_agent()
     until(lambda: "reader" in host.vms(), "the registration", 60)

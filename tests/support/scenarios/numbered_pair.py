@@ -3,6 +3,8 @@
 It needs Debian's kernel, or else a later CRIU whose path is in $BOX_CRIU.
 """
 
+import contextlib
+import json
 import os
 import shutil
 import tempfile
@@ -46,10 +48,17 @@ try:
 except OSError as error: note("sender", type(error).__name__)
 time.sleep(9999)
 """
+ADDRESSES = {"type": "host-local", "ranges": [[{"subnet": "10.88.0.0/16"}]]}
+BRIDGE = {"type": "bridge", "bridge": "shop0", "ipam": ADDRESSES, "capabilities": {"ips": True}}
+HELD_RUNC = """#!/bin/sh
+case "$*" in *--image-path*) : >/run/held; while [ -e /run/held ]; do /bin/sleep 0.2; done ;; esac
+exec /opt/held/runc "$@"
+"""
 
 
 class Pair:
-    def __init__(self, host):
+    def __init__(self, host, plugins=None):
+        """With a list of `plugins`, the network is one of CNI's, and has those after its bridge."""
         self.host = host
         if "BOX_CRIU" in os.environ:
             run("install", "-D", os.environ["BOX_CRIU"], "/opt/bin/criu")
@@ -58,7 +67,12 @@ class Pair:
         Path("/etc/criu").mkdir(exist_ok=True)
         Path("/etc/criu/runc.conf").write_text("log-file /run/criu.log\n")
         host.start_agent()
-        host.use_podman()
+        if plugins is None:
+            host.use_podman()
+        else:
+            network = {"cniVersion": "0.4.0", "name": "podman", "plugins": [BRIDGE, *({"type": each} for each in plugins)]}
+            Path("/etc/cni/net.d/podman.conflist").write_text(json.dumps(network))
+            host.use_podman("cni")
 
     def start(self, readers_place="--ip=10.88.0.10", senders_place="--ip=10.88.0.11"):
         for name, place, program in ("reader", readers_place, READER), ("sender", senders_place, SENDER):
@@ -90,6 +104,19 @@ class Pair:
 
     def is_on_rings(self, least_bytes=0):
         return any(row["path"] == "shm" and row["shm_sent"] >= least_bytes for row in self.host.ask("ss"))
+
+    @contextlib.contextmanager
+    def held(self, verb, *words):
+        """Gives podman's process for a checkpoint or a restore, which stands still where Nearwire has called runc."""
+        run("install", "-D", shutil.which("runc"), "/opt/held/runc")
+        Path("/opt/held/stand-in").write_text(HELD_RUNC)
+        Path("/opt/held/stand-in").chmod(0o755)
+        run("mount", "--bind", "/opt/held/stand-in", shutil.which("runc"))
+        command = box.Process("podman", "--runtime", box.WRAPPER, "container", verb, "--tcp-established", *words)
+        until(Path("/run/held").exists, "the call of runc", 200)
+        yield command
+        os.unlink("/run/held")
+        command.wait(300)
 
     def container(self, verb, *words, check=True):
         podman = ["podman", "--runtime", shutil.which("runc") if PLAIN else box.WRAPPER]
