@@ -138,15 +138,16 @@ Beside sockets on rings, ordinary calls drew no signal, by the kernel's trace: `
 |---|---|
 | An unseen copy where `/proc` is missing | Cured. The copy read a clean end of file once the original was closed. The handler now asks every number up to the process's limit |
 | Rings that are older than the hook | Cured from the agent's next reload or start, when each guest asks again. The unit and the chart attach the hook only just before one of those |
-| A `dup` or `close` with both signals blocked | Not built. The hook could leave the signal pending, but `sigwait` would take it, and it would kill the next program after an `execve` |
+| A `dup` or `close` with both signals blocked | The guest now does [as without the hook](bugs/unseen_dup2_is_noticed_late.md), once such a thread has used a socket. A copy that outlives unread bytes gets a reset. The hook could leave the signal pending, but `sigwait` would take it, and it would kill the next program after an `execve` |
 | An unseen `poll` | Not built. No security hook sees it, so nothing can turn it back, and a program on `tcp_poll` would run for each socket of every `poll` on the machine |
-| A socket that CRIU has restored with unread bytes | Not built. The guest learns of a restore only in a call that it sees, so an unseen read could still come first |
+| An `execve` with both signals blocked | Cured from Linux 5.17. It gets `ECONNRESET` if the next program would inherit a guarded socket |
+| The `execve` of an unseen child | Cured. The child has no channels, so its descriptors of sockets on rings give `ENOTCONN` in the next program. The parent loses nothing |
+| A socket that CRIU has restored with unread bytes | Cured. It is new to the hook, but has kept `SO_LINGER` and `SO_OOBINLINE`. An unseen call on a socket with both is turned back |
 
 ## What remains
 
-- An unseen `execve`, `dup` or `close` is missed if its thread blocks both signals, which libc does not allow. So is a close of a socket whose locks a security module refuses.
+- An unseen `close` is missed if its thread has blocked both signals by an unseen call too. So is a close of a socket whose locks a security module refuses.
   Another thread can still use a number between its unseen close and the handler, if it has also opened it unseen.
-- The child of an unseen `fork` or `vfork` executes its program without the unread ring bytes.
-- An unseen `poll` misses ring bytes.
-- A socket that was on rings before the hook came has no guard until the agent is reloaded or restarted. Nor has one that CRIU has restored with unread bytes.
+- An unseen `poll` misses ring bytes. It takes none, so the read that follows is still right.
+- A socket that was on rings before the hook came has no guard until the agent is reloaded or restarted.
 - We ran it on 6.1, and the earlier hooks on 6.12 too. For 7.3 we only checked that their fields resolve.

@@ -1,6 +1,6 @@
 # An unseen `dup` outlives the ring's bytes
 
-This bug is open only without the backstop, which [now hears of such a call](../backstop.md#hooks-for-dup-and-close).
+This bug showed only without the backstop, which [now hears of such a call](../backstop.md#hooks-for-dup-and-close).
 
 **Found by.** A model.
 
@@ -16,8 +16,11 @@ This bug is open only without the backstop, which [now hears of such a call](../
 **Why neither is in the product.** The first makes a server that drops its clients pay for all its files each time. By the code, it also misses bytes that arrive between its look and the seal.
 The second is cheap, but `close` is only one way to lose the original. With a `dup2` onto it, the copy got a clean end of file in 3 runs of 4, and we do not know why the other passed.
 With an `exec` that closes it, that happened in 3 of 3. Each of those needs a search of its own, and no search can run where `/proc` is missing or the `close` is unseen too.
-So it would narrow the fault and not end it. It is the one to build on.
+So it would narrow the fault and not end it.
 
-We did not build a third option, which disconnects the socket in place of closing it. The copy would get an error, but so would any other holder that the guest had miscounted.
+**Fix.** In a process with a generator's code, the guest disconnects a socket whose last known descriptor is closed or replaced on unread bytes. The close would have reset the connection anyway, so only an unknown holder can tell.
+The copy gets `ECONNRESET` where TCP would have given it the bytes.
 
-**Test.** `tests/bugs/descriptors/unseen_dup_outlives_ring_bytes.py`, which is expected to fail.
+A read of the copy while the original is open, or after an `exec` that closes that, still goes round the guest. Only the backstop can see those.
+
+**Test.** `tests/bugs/descriptors/unseen_dup_outlives_ring_bytes.py`

@@ -53,6 +53,7 @@ struct file {
 struct fdtable {
   unsigned int max_fds;
   struct file** fd;
+  unsigned long* close_on_exec;
 };
 struct files_struct {
   struct fdtable* fdt;
@@ -73,6 +74,7 @@ typedef struct {
 struct sock_common {
   possible_net_t skc_net;
   atomic64_t skc_cookie;
+  unsigned long skc_flags;
 };
 struct sock {
   struct sock_common __sk_common;
@@ -94,8 +96,9 @@ enum {
   kStream = 1,
   kFileType = 0170000,  // S_IFMT
   kSocketType = 0140000,
-  kIn32BitCall = 2,      // TS_COMPAT
-  kGuestsSize = 1 << 21  // more than its code has
+  kHeldOptions = 1 << 2 | 1 << 4,  // SOCK_URGINLINE and SOCK_LINGER
+  kIn32BitCall = 2,                // TS_COMPAT
+  kGuestsSize = 1 << 21            // more than its code has
 };
 
 struct Entry {
@@ -256,6 +259,14 @@ static __always_inline int is_unseen_call(struct task_struct* task) {
   return HAS_GUESTS_HANDLER(task, kBusSignal) && !is_guests_own_call(task);
 }
 
+// The flags alone could be some other program's garbage. But a guest that may have rings has given both
+// signals one handler, and libc lets no program do that.
+static __always_inline int is_surely_guest(struct task_struct* task) {
+  struct sighand_struct* its = task->sighand;
+  return HAS_GUESTS_HANDLER(task, BACKSTOP_QUIET_SIGNAL) &&
+         its->action[BACKSTOP_QUIET_SIGNAL - 1].sa.sa_handler == its->action[kBusSignal - 1].sa.sa_handler;
+}
+
 // The entry may be left from a program that has been killed, or has executed this one.
 static __always_inline int has_token(struct Entry* entry, __u64 word) {
   __u64 found = 0;
@@ -269,12 +280,15 @@ static __always_inline int judge_transfer(struct socket* socket) {
   if (!is_unseen_call(task)) return 0;
   struct Entry* entry = entry_for(sk);
   const __u64 word = note_stranger(entry);
-  if (!word) return 0;
+  // A socket that CRIU has restored is new to the hook. But it has kept the options that go with unread
+  // bytes.
+  if (!word && !((sk->__sk_common.skc_flags & kHeldOptions) == kHeldOptions && is_surely_guest(task)))
+    return 0;
   if (can_be_made_again(task) && signal_guest(task)) {
     COUNT(calls_turned_back);
     return -kRestart;
   }
-  if (!has_token(entry, word)) return 0;
+  if (!entry || !has_token(entry, word)) return 0;
   COUNT(calls_refused);
   return -ECONNRESET;
 }
@@ -353,25 +367,49 @@ static __always_inline int judge_taker(void* file) {
   return -EBUSY;
 }
 
-// An `execve` names no socket, and the flags alone could be some other program's garbage. But a guest that
-// may have rings has given both signals one handler, and libc lets no program do that.
+static __always_inline struct sock* socket_of(struct inode* inode) {
+  if ((BPF_CORE_READ(inode, i_mode) & kFileType) != kSocketType) return 0;
+  struct socket_alloc* whole = (void*)inode - bpf_core_field_offset(struct socket_alloc, vfs_inode);
+  return BPF_CORE_READ(whole, socket.sk);
+}
+
+// For bpf_loop: whether the next program would inherit this descriptor of a guarded socket.
+static long find_guarded(__u32 descriptor, int* is_found) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct file* file = file_at(task, descriptor);
+  struct sock* sk = file ? socket_of(BPF_CORE_READ(file, f_inode)) : 0;
+  if (!sk) return 0;
+  const __u64 cookie = BPF_CORE_READ(sk, __sk_common.skc_cookie.counter);
+  struct Entry* entry = bpf_map_lookup_elem(&entries, &cookie);
+  __u64 closed = 0;
+  bpf_probe_read_kernel(&closed, sizeof closed,
+                        BPF_CORE_READ(task, files, fdt, close_on_exec) + descriptor / 64);
+  if (!entry || (closed >> descriptor % 64 & 1) != 0 || !has_token(entry, entry->word)) return 0;
+  *is_found = 1;
+  return 1;
+}
+
+// An `execve` names no socket.
 static __always_inline int judge_exec(void) {
   struct task_struct* task = bpf_get_current_task_btf();
-  struct sighand_struct* its = task->sighand;
-  if (!HAS_GUESTS_HANDLER(task, BACKSTOP_QUIET_SIGNAL) ||
-      its->action[BACKSTOP_QUIET_SIGNAL - 1].sa.sa_handler != its->action[kBusSignal - 1].sa.sa_handler ||
-      (task->thread_info.status & kIn32BitCall) != 0 || !is_unseen_call(task) || !signal_guest(task))
-    return 0;
-  COUNT(calls_turned_back);
-  return -kRestart;
+  if (!is_surely_guest(task) || !is_unseen_call(task)) return 0;
+  if ((task->thread_info.status & kIn32BitCall) == 0 && signal_guest(task)) {
+    COUNT(calls_turned_back);
+    return -kRestart;
+  }
+  int is_found = 0;
+  if (bpf_core_enum_value_exists(enum bpf_func_id, BPF_FUNC_loop))  // since Linux 5.17
+    bpf_loop(BPF_CORE_READ(task, files, fdt, max_fds), find_guarded, &is_found, 0);
+  if (!is_found) return 0;
+  COUNT(calls_refused);
+  return -ECONNRESET;
 }
 
 // An unseen call copies or closes a descriptor of this file, which no hook can turn back. The guest keeps no
 // table for the child of a vfork. It has read the cookie of each socket that it follows.
 static __always_inline int report_change(struct task_struct* task, struct inode* inode) {
-  if (task->vfork_done || (BPF_CORE_READ(inode, i_mode) & kFileType) != kSocketType) return 0;
-  struct socket_alloc* whole = (void*)inode - bpf_core_field_offset(struct socket_alloc, vfs_inode);
-  struct sock* sk = BPF_CORE_READ(whole, socket.sk);
+  struct sock* sk = task->vfork_done ? 0 : socket_of(inode);
+  if (!sk) return 0;
   const __u64 cookie = BPF_CORE_READ(sk, __sk_common.skc_cookie.counter);
   if (!cookie || BPF_CORE_READ(sk, sk_protocol) != kTcp) return 0;
   struct Entry* entry = entry_at(cookie, BPF_CORE_READ(sk, __sk_common.skc_net.net, net_cookie));

@@ -245,10 +245,32 @@ static void close_and_execute_unseen(void) {
   _exit((int)unseen3(SYS_execve, (long)kTrue[0], kTrue, 0));
 }
 
-static void spawn_unseen(long call) {
+static void execute_reader_unseen(void) {
+  const long result =
+      unseen3(SYS_execve, (long)program_invocation_name, (char*[]){"unseen", "reader", NULL}, (long)environ);
+  dprintf(1, "%s, and ", strerrorname_np((int)-result));
+  read_to_end(by_libc);
+}
+
+static void pass_on_unseen(void) {
+  unseen(connection, kHeirsNumber, 0, 0, 0, 0, SYS_dup2);
+  execute_reader_unseen();
+}
+
+// No call of its own shows the guest the restore.
+static void await_restore(void) {
+  uint64_t cookies[2] = {0};
+  socklen_t size = sizeof *cookies;
+  for (int next = 0; next == 0 || cookies[1] == 0 || cookies[0] == cookies[1]; next = 1) {
+    unseen(connection, SOL_SOCKET, SO_COOKIE, (long)&cookies[next], (long)&size, 0, SYS_getsockopt);
+    next == 0 ? dprintf(1, "ready\n") : usleep(100000);
+  }
+}
+
+static void spawn_unseen(long call, void (*child)(void)) {
   // mov %edi, %eax; syscall; test %eax, %eax; jnz 1f; push %rax; call *%rsi; 1: ret
   static const char code[] = "\x89\xf8\x0f\x05\x85\xc0\x75\x03\x50\xff\xd6\xc3";
-  ((void (*)(long, void (*)(void)))unseen_code(code, sizeof code))(call, close_and_execute_unseen);
+  ((void (*)(long, void (*)(void)))unseen_code(code, sizeof code))(call, child);
   expect_childs_success();
 }
 
@@ -293,6 +315,11 @@ static int renumber_in_threads(const char* address) {
   return puts("every byte") < 0;
 }
 
+// libc leaves out the signals that it keeps for itself.
+static void block_every_signal(void) {
+  syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(unsigned long){~0UL}, NULL, sizeof(long));
+}
+
 int main(int count, char** words) {
 #define IS(name) (strcmp(words[1], name) == 0)
   if (count > 1 && IS("serve")) serve();
@@ -319,6 +346,8 @@ int main(int count, char** words) {
 
   sigset_t all;
   sigfillset(&all);
+  if (IS("deaf_replaced") || IS("deaf_dup_close")) block_every_signal();
+  if (IS("deaf_dup_close")) copy = unseen3(SYS_dup, connection, NULL, 0);
   if (IS("exec_io_uring")) dup2(connection, kHeirsNumber), execl(words[0], words[0], "heir", NULL);
   if (IS("dup")) connection = (int)unseen3(SYS_dup, connection, NULL, 0);
   if (IS("dup_close") || IS("fcntl_close"))
@@ -333,18 +362,19 @@ int main(int count, char** words) {
     unseen(connection, kHeirsNumber, 0, 0, 0, 0, SYS_dup2), fcntl(connection, F_SETFD, FD_CLOEXEC);
     execl(words[0], words[0], "reader", NULL);
   }
-  if (IS("replaced") || IS("reused")) replace_by_pipe(IS("reused"));
+  if (IS("replaced") || IS("deaf_replaced") || IS("reused")) replace_by_pipe(IS("reused"));
   if (IS("masked_exec")) sigprocmask(SIG_BLOCK, &all, NULL);
-  if (IS("exec") || IS("masked_exec")) {
-    dup2(connection, kHeirsNumber);
-    unseen3(SYS_execve, (long)words[0], (char*[]){words[0], "reader", NULL}, (long)environ);
-  }
-  if (IS("fork_exec") || IS("vfork_exec")) spawn_unseen(IS("fork_exec") ? SYS_fork : SYS_vfork);
+  if (IS("exec") || IS("masked_exec")) dup2(connection, kHeirsNumber), execute_reader_unseen();
+  if (IS("deaf_exec")) dup2(connection, kHeirsNumber), block_every_signal(), execute_reader_unseen();
+  if (IS("fork_exec") || IS("vfork_exec"))
+    spawn_unseen(IS("fork_exec") ? SYS_fork : SYS_vfork, close_and_execute_unseen);
+  if (IS("fork_heir") || IS("vfork_heir"))
+    spawn_unseen(IS("fork_heir") ? SYS_fork : SYS_vfork, pass_on_unseen);
+  if (IS("restored")) await_restore();
   if (IS("sandboxed_exec")) spawn_in_sandbox();
   if (IS("child") && fork() != 0) return wait(NULL) < 0;
   if (IS("masked") || IS("masked_thread")) sigprocmask(SIG_BLOCK, &all, NULL);
-  // libc leaves out the signals that it keeps for itself.
-  if (IS("wholly_masked")) syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(unsigned long){~0UL}, NULL, sizeof(long));
+  if (IS("wholly_masked")) block_every_signal();
   if (IS("masked_thread")) read_in_thread(), pause();
   read_to_end(IS("io_uring") ? by_io_uring
               : IS("flags")  ? with_flags_set

@@ -8,6 +8,7 @@
 #include "guest/process/identity.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/taking.hpp"
+#include "guest/process/unseen.hpp"
 #include "guest/process/unseen_close.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/signals.hpp"
@@ -29,6 +30,7 @@ void start(char** environment) {
   notice_handler = act_on_notices;
   rousing_handler = be_roused;
   unseen_change_handler = follow_unseen_changes;
+  unseen_childs_exec_handler = spoil_sockets_of_unseen_child;
   look_for_restore = notice_restore;
   for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;

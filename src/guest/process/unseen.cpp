@@ -1,5 +1,7 @@
 #include "guest/process/unseen.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 
@@ -8,6 +10,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/socket/idle_child.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/rebuilding.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -37,6 +40,17 @@ bool would_skip_bytes(const Call& call) {
     const Socket* socket = socket_at(descriptor);
     return socket != nullptr && (!is_kernels_alone(*socket) || is_idle_child.load());
   });
+}
+
+void spoil_sockets_of_unseen_child() {
+  constexpr int kUsualNumbers = 1024;  // the child may have made copies
+  for (int descriptor = 0; descriptor < std::max(descriptor_limit(), kUsualNumbers); ++descriptor) {
+    const uint64_t cookie = sys(SYS_fcntl, descriptor, F_GETFD) == 0 ? cookie_of(descriptor) : 0;
+    if (cookie == 0) continue;
+    for (const Socket& socket : sockets) {
+      if (socket.identity.cookie == cookie && !is_kernels_alone(socket)) spoil(descriptor);
+    }
+  }
 }
 
 }  // namespace nearwire::guest

@@ -1,6 +1,7 @@
 #include "guest/socket/leaving.hpp"
 
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/last_byte.hpp"
@@ -486,12 +487,16 @@ void close_socket(Socket& socket) {
   // For a process that is taking the socket just now.
   if (has_unread_in_ring(socket) || is_last_witness_of_sent(socket))
     set_lasting_mark(socket.descriptor, wire::kDiscardMark);
+  const SavedBytes* saved = socket.saved.load();
+  const bool drops_bytes = may_call_unseen && (saved != nullptr ? saved->unread_now(socket.descriptor) > 0
+                                                                : has_unread_in_ring(socket));
   if (socket.slot.load() != nullptr) leave_slot(socket);
   // Only the file's last close would do this, and CRIU refuses a registration whose descriptor has gone.
   if (socket.holders.may_be_shared()) socket.kernel_news.leave_ear(socket.descriptor);
   drop_saved(socket);
   forget_doubt(socket);
   judge_offer(socket);
+  if (drops_bytes) reset_for_unseen_copies(socket);
   advance(socket, Event::kClose);
 }
 

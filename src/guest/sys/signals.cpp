@@ -247,6 +247,7 @@ bool was_born_unseen() {
 // For a call that has been turned back. The next program inherits the mask.
 void execute_unchanged(ucontext_t& context) {
   greg_t* const registers = context.uc_mcontext.gregs;
+  unseen_childs_exec_handler();
   set_signal_mask(context.uc_sigmask.__val[0]);
   registers[REG_RAX] = sys(registers[REG_RAX], registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                            registers[REG_R10], registers[REG_R8]);

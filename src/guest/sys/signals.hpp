@@ -60,6 +60,8 @@ bool listen_for_rousing();
 [[gnu::visibility("hidden")]] inline void (*rousing_handler)(Thread&);
 // For the signal by which the kernel's hook says that a descriptor has been copied or closed unseen.
 [[gnu::visibility("hidden")]] inline void (*unseen_change_handler)(Thread&);
+// For the one by which it turns back an exec, in a child whose birth was not seen.
+[[gnu::visibility("hidden")]] inline void (*unseen_childs_exec_handler)();
 // Whether a pending signal outside `blocked` would end a call. With `heeds_restart`, SA_RESTART prevents
 // that.
 bool is_interruption_pending(uint64_t blocked, bool heeds_restart);

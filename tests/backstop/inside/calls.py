@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -102,12 +103,27 @@ def test_the_kind_of_program_suits_the_kernel(lab):
         ("replaced", "5 bytes, then EOF", set()),
         ("reused", "5 bytes, then EOF", set()),
         ("wholly_masked", "0 bytes, then ECONNRESET", REFUSED),
+        ("deaf_exec", f"ECONNRESET, and {WHOLE}", REFUSED),
+        ("deaf_replaced", "5 bytes, then EOF", set()),
+        ("deaf_dup_close", "0 bytes, then ECONNRESET", set()),
+        ("fork_heir", f"0 bytes, then ENOTCONN\n{WHOLE}", TURNED_BACK),
+        ("vfork_heir", f"0 bytes, then ENOTCONN\n{WHOLE}", TURNED_BACK),
         ("io_uring", "0 bytes, then ECONNRESET", REFUSED),
     ],
 )
 def test_unseen_call(lab, caught, case, outcome, counted):
     assert lab.run("vm1", TEST_BIN / "unseen", case, lab.addr("vm0")).stdout.strip() == outcome
     assert caught() == counted
+
+
+def test_an_unseen_read_is_turned_back_after_a_restore(lab):
+    reader = lab.start("vm1", TEST_BIN / "unseen", "restored", lab.addr("vm0"), stdin=subprocess.DEVNULL)
+    reader.wait_for_output("ready")
+    threading.Thread(target=reader.wait, daemon=True).start()  # The restore needs its id.
+    lab.migrate("vm1", "host1", "--criu")
+    lab.migrate("vm1", "host0")
+    wait_until(lambda: "bytes, then" in reader.output(), "the restored reader", timeout=300)
+    assert WHOLE in reader.output()
 
 
 def test_another_programs_flags_do_not_cost_it_its_exec(lab):
