@@ -16,7 +16,7 @@
 | A program loads a file of its own as `/proc/self/fd/N`, and gets the library | The odd spelling keeps the two names apart |
 | Nothing closes the descriptor | A program gets it only if it is known to be dynamic, and gains no privileges. An earlier release's library goes by its path |
 
-**What is left.** systemd cannot pass a descriptor. Nor can a launcher with a filter of its own, if it is static or uses `posix_spawn`. Those name the path just after a look, which an uninstall's mark and pause cover, and a deletion by hand does not.
+**What is left.** systemd cannot pass a descriptor. Nor can a launcher with a filter of its own, if it is static or uses `posix_spawn`. Those name the path just after a look, which an uninstall's mark and pause cover, and a deletion by hand does not. So [a program whose standard error is a socket](deleted_library_puts_error_in_launchers_stream.md) gets no library from them.
 A program whose linker ignores the variable because of a security module keeps one read-only descriptor of the library.
 
 **Cost.** An `exec` makes about 25 more calls. A program that calls `posix_spawn` now pays for the redirection, once.

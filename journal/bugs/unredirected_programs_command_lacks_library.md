@@ -6,6 +6,9 @@
 
 **Cause.** `LD_PRELOAD` holds only colons, and Nearwire does not see the `exec` at which it would put the library back.
 
-**Not fixed.** Nothing was tried. The library would need a `system` and a `popen` of its own. `nearwire run --` before the command avoids it.
+**Fix.** In such a process, `environ` names the library's path while `system`, `popen` or `wordexp` runs, after the usual look. The variable is swapped by its pointer, since another thread's `exec` could read half of a name that was written in place.
+`posix_spawn` takes the way that it had under a filter.
 
-**Test.** `tests/bugs/sandboxes/unredirected_programs_command_lacks_library.sh` is expected to fail.
+Valgrind's children stay on TCP. Its tools are static programs that cannot have the loader, and would pass the name on unchecked.
+
+**Test.** `tests/bugs/sandboxes/unredirected_programs_command_lacks_library.sh`

@@ -94,6 +94,21 @@ bool probe_has_passed(const std::string& unit) {
   return false;
 }
 
+// systemd can only name the library's path. If that went just then, the linker would complain to the client.
+bool has_socket_for_errors(const std::string& unit) {
+  for (const char* stream : {"StandardError", "StandardOutput", "StandardInput"}) {
+    const std::string kind = property_of(unit, stream);
+    if (kind == "inherit") continue;
+    if (kind != "socket" && kind != "fd") break;
+    syslog(LOG_DAEMON | LOG_INFO,
+           "nearwire: the standard error of %s is a socket, so only a command behind `nearwire run --` gets "
+           "rings",
+           unit.c_str());
+    return true;
+  }
+  return false;
+}
+
 // A static program would pass the library on unchecked, even into a chroot whose linker then complains of it.
 // So it gets what a guest gives such a child when there is no loader.
 bool takes_library(const std::string& unit, const fs::path& library) {
@@ -147,7 +162,8 @@ void write_environment(const std::string& unit) {
   const fs::path library = base::installed_part("libnearwire.so");
   // The dynamic linker would say so on the service's standard error.
   if (!probe_has_passed(unit)) base::fail("its sandbox cannot load {}", library.native());
-  if (preload.find(library.native()) == std::string::npos && takes_library(unit, library))
+  if (preload.find(library.native()) == std::string::npos && !has_socket_for_errors(unit) &&
+      takes_library(unit, library))
     preload += (preload.empty() ? "" : ":") + library.native();
   const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
   base::replace_file(file_of(unit), fmt::format("LD_PRELOAD={}\n{}={}\n", quoted_for_systemd(preload), trial,

@@ -185,12 +185,17 @@ bool starts_guest(const char* path, char* const* environment) {
          keeps_security_label(path);
 }
 
+[[gnu::noinline]] bool is_socket(int descriptor) {
+  struct stat status = {};
+  return sys(SYS_newfstatat, descriptor, "", &status, AT_EMPTY_PATH) == 0 && S_ISSOCK(status.st_mode);
+}
+
 bool asks_for_library(char* const* environment) {
   return read_settings(environment).can_be_changed();
 }
 
 bool seems_to_take_library(const char* path) {
-  if (!is_within_reach(own_library())) return false;
+  if (is_socket(STDERR_FILENO) || !is_within_reach(own_library())) return false;
   const OpenFile file(path);
   Elf64_Ehdr header = {};
   sys(SYS_pread64, file.descriptor(), &header, sizeof header, 0);
@@ -219,6 +224,7 @@ Route::Route(const char* path, char* const* environment, unsigned options)
                                : need_of(path, path, program, settings);
   if (!need.loader || is_script_) file_.reset();
   needs_loader_ = need.loader && is_within_reach(library_);
+  if ((options & kByPath) != 0 && is_socket(STDERR_FILENO)) return;
   if (need.library) open_library(need.is_loader || (options & kByPath) != 0);
 }
 

@@ -86,11 +86,15 @@ class Route {
   std::optional<OpenFile> library_file_;
 };
 
+// The library may go between the look and the linker's, if it is named by its path. So it never is for a
+// program whose standard error is a socket.
+bool is_socket(int descriptor);
+
 // Whether LD_PRELOAD has the library's path or its place.
 bool asks_for_library(char* const* environment);
 
-// What is left of a Route's checks on a stack of a few hundred bytes: the process's own library is there, and
-// this is a script or a dynamic x86-64 program.
+// What is left of a Route's checks on a stack of a few hundred bytes: the process's own library may be named,
+// and this is a script or a dynamic x86-64 program.
 bool seems_to_take_library(const char* path);
 
 // Whether executing exactly this is sure to start a guest, by the library or because it is the loader.

@@ -12,6 +12,7 @@
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/reach.hpp"
+#include "front/library/commands.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 #include "guest/guest.hpp"
@@ -102,16 +103,15 @@ bool spawns_with_library(const long* arguments) {
   return asks_for_library(guest::pointer<char* const>(arguments[5]));
 }
 
-// A process with a filter has no child that could.
+// A process whose calls are not redirected has no child that could.
 template <Hidden& hidden, bool kByName>
-int spawn_under_filter(pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
-                       const posix_spawnattr_t* attributes, char* const* arguments,
-                       char* const* environment) {
+int spawn_unseen(pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
+                 const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment) {
   const auto start = [&](char* const* variables) {
     return reinterpret_cast<decltype(&posix_spawn)>(hidden.get())(child, program, actions, attributes,
                                                                   arguments, variables);
   };
-  if (program == nullptr || must_leave_out_library(environment))
+  if (program == nullptr || must_leave_out_library(environment) || may_copy_socket_to_errors(actions))
     return Route::without_library(environment).without_loader(start);
   std::optional<FoundInPath> found;
   const char* path = kByName ? found.emplace(program, value_in(environ, "PATH=")).path() : program;
@@ -120,7 +120,15 @@ int spawn_under_filter(pid_t* child, const char* program, const posix_spawn_file
 
 template <Hidden& hidden, bool kByName>
 void* watch_spawn(const long* /*arguments*/) {
-  return can_look_for_library ? nullptr : reinterpret_cast<void*>(spawn_under_filter<hidden, kByName>);
+  return must_route_programs() ? reinterpret_cast<void*>(spawn_unseen<hidden, kByName>) : nullptr;
+}
+
+template <Hidden& hidden>
+void* watch_shell(const long* /*arguments*/) {
+  const ShellStarter unseen = [](long first, long second, long third) {
+    return start_shell(reinterpret_cast<ShellStarter>(hidden.get()), first, second, third);
+  };
+  return must_route_programs() ? reinterpret_cast<void*>(unseen) : nullptr;
 }
 
 int refuse_spawn() {
@@ -198,9 +206,9 @@ NEARWIRE_TRIGGER(posix_spawn, spawns_with_library, watch_spawn<hidden_posix_spaw
 NEARWIRE_TRIGGER(posix_spawnp, spawns_with_library, watch_spawn<hidden_posix_spawnp, true>);
 NEARWIRE_TRIGGER(pidfd_spawn, spawns_with_library, watch_pidfd_spawn<hidden_pidfd_spawn, false>);
 NEARWIRE_TRIGGER(pidfd_spawnp, spawns_with_library, watch_pidfd_spawn<hidden_pidfd_spawnp, true>);
-NEARWIRE_TRIGGER(system, always);
-NEARWIRE_TRIGGER(popen, always);
-NEARWIRE_TRIGGER(wordexp, always);
+NEARWIRE_TRIGGER(system, always, watch_shell<hidden_system>);
+NEARWIRE_TRIGGER(popen, always, watch_shell<hidden_popen>);
+NEARWIRE_TRIGGER(wordexp, always, watch_shell<hidden_wordexp>);
 NEARWIRE_TRIGGER(execveat, always);
 
 // Sockets, and the sets that may come to watch them.

@@ -2,7 +2,7 @@
 # Status: fixed
 # Needs: installed
 """A socket-activated service starts a static launcher, which enters a chroot. The drop-in gives the launcher
-LD_PRELOAD, so each client receives the complaint of the chroot's linker before the service's own bytes. It is the same
+LD_PRELOAD, so the chroot's linker complains on standard error. It is the same
 for a launcher that is named without its folder, even one in `ExecSearchPath`, and for a script of a static shell.
 
 `control` leaves the drop-in out.
@@ -27,9 +27,10 @@ def case(host):
     for number, command in enumerate(COMMANDS):
         (machine.root / "client.py").write_text(SAY_HELLO)
         (machine.units / f"echo{number}.socket").write_text("[Socket]\nListenStream=127.0.0.1:7000\nAccept=yes\n")
-        machine.add_service(f"echo{number}@", f"[Service]\nExecStart={command}\nStandardInput=socket\n", drop_in=not CONTROL)
+        unit = f"[Service]\nExecStart={command}\nStandardInput=socket\nStandardError=append:/errors\n"
+        machine.add_service(f"echo{number}@", unit, drop_in=not CONTROL)
         machine.shell(f"systemctl start nearwire echo{number}.socket")
-        came.append(machine.shell(f"/usr/bin/python3 /client.py; systemctl stop echo{number}.socket").stdout.strip())
+        came.append(machine.shell(f"/usr/bin/python3 /client.py; cat /errors; systemctl stop echo{number}.socket").stdout.strip())
     print("expected: b'hello\\n', each time\ncame:    ", *came)
     return came == ["b'hello\\n'"] * len(COMMANDS)
 
