@@ -27,6 +27,9 @@ enum { kPort = 7000, kTail = 1000, kHeirsNumber = 99, kKernelsInfo = 0x4e57 };
 typedef long Call(long, long, long, long, long, long, long number);
 typedef long Reader(void);
 void* ffi_closure_alloc(size_t size, void** code);
+// A program that makes no closures would have rings only under the hook.
+void ffi_prep_closure_loc(void);
+void (*binding)(void) = ffi_prep_closure_loc;
 
 static Call* unseen;
 static int connection;
