@@ -8,6 +8,6 @@
 
 **Fix.** A read of the kernel's queue goes through the gate while the socket has a held error or a doubt, or drains beside an idle child.
 
-**Not covered.** By the code, a holder that knows of no error still reads with no gate. That needs a relative whose long write took a reset, and which then hands it back. No script shows it.
+[Another fix](hand_back_of_taken_error_meets_relatives_read.md) covers a relative that knows of no error.
 
 **Test.** `tests/bugs/hand_back/hand_back_of_error_repeats_relatives_bytes.py`

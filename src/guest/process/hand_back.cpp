@@ -275,6 +275,8 @@ void await_agent_without_turns(Socket& socket, HandBackPatience& patience) {
 
 bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience, Need need) {
   if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
+  if (buffered_bytes(socket) == 0 && error_to_hand_back(socket) != 0 && leave_stand_in_beside_readers(socket))
+    return true;
   await_agent_without_turns(socket, patience);
   bool had_room = false;
   {

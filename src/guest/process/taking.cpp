@@ -119,6 +119,16 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
   return unread ? *unread == 0 || copy_saved_bytes(socket) : !find_mark(descriptor, wire::kDiscardMark);
 }
 
+// The holder may have met the loss already, or the peer's FIN may show it by now.
+void learn_of_loss(Socket& socket) {
+  judge_fin_in_doubt(socket);
+  if (surely_has_lasting_mark(socket.descriptor, wire::kLossMark)) hold_error(socket, ECONNRESET);
+  if (socket.error.load() == 0) return;
+  const Locked locked(process_lock);
+  socket.offering.cookie = socket.holders.cookie();  // so that the error may be handed back
+  refresh_path(socket);
+}
+
 }  // namespace
 
 int end_holders_rings_in_set(int set, uint32_t holder) {
@@ -146,8 +156,8 @@ long take_descriptor(const Call& call) {
   if (adopt_duplicate(descriptor)) return descriptor;
   Socket* socket = adopt_socket(descriptor);
   if (socket == nullptr) examine_foreign_file(descriptor);
-  if (socket == nullptr || socket->is(State::kListening) || get_unread_bytes(*socket, call))
-    return descriptor;
+  if (socket == nullptr || socket->is(State::kListening)) return descriptor;
+  if (get_unread_bytes(*socket, call)) return learn_of_loss(*socket), descriptor;
   {
     const Locked locked(process_lock);
     unfollow(descriptor, true);

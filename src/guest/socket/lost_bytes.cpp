@@ -351,7 +351,7 @@ void report_loss(Socket& socket, int descriptor) {
   if (has_error ? !fin_hides_errors(descriptor) : was_reset_for_all_holders(socket, descriptor)) return;
   note_reset(socket, descriptor);
   socket.note(Fact::kShutForWriting);
-  if (socket.holders.may_be_shared()) set_lasting_mark(descriptor, wire::kLossMark);
+  set_lasting_mark(descriptor, wire::kLossMark);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
   hold_reset(socket, descriptor);
 }

@@ -1,5 +1,7 @@
 #include "guest/socket/pending_error.hpp"
 
+#include <sys/ioctl.h>
+
 #include <sys/uio.h>
 
 #include "guest/link/session.hpp"
@@ -9,9 +11,18 @@
 namespace nearwire::guest {
 namespace {
 
-// Where marks are refused, every holder is the first.
+// A process that takes the socket with pidfd_getfd learns of a loss from its mark.
+bool may_have_told_taker(const Socket& socket) {
+  return socket.has(Fact::kWasReset) && process_barrier() != wire::Reason::kSeccomp;
+}
+
+// Where marks are refused, every holder is the first. A taker sets its mark before it looks for the loss's.
 bool is_first_to_tell(const Socket& socket) {
-  if (!socket.holders.may_be_shared()) return true;
+  if (!socket.holders.may_be_shared()) {
+    if (!may_have_told_taker(socket)) return true;
+    remove_lasting_marks(socket.descriptor, wire::kLossMark);
+    if (!find_mark(socket.descriptor, wire::kOutsideMark)) return true;
+  }
   await_exclusive_mark(socket.descriptor, wire::kTellingMark);
   const bool is_first = !was_error_told(socket);
   set_lasting_mark(socket.descriptor, wire::kToldMark);
@@ -66,6 +77,14 @@ void leave_stand_in_error(const Socket& socket) {
   mmsghdr messages[2] = {};
   messages[1].msg_hdr.msg_iovlen = UIO_MAXIOV + 1;
   sys(SYS_recvmmsg, socket.descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
+}
+
+bool leave_stand_in_beside_readers(const Socket& socket) {
+  if (taken_error(socket) == 0 || queued_bytes(socket.descriptor, FIONREAD) == 0 ||
+      !find_mark(socket.descriptor, wire::kHolderMark))
+    return false;
+  leave_stand_in_error(socket);
+  return (poll_now(socket.descriptor, 0) & POLLERR) != 0;
 }
 
 long past_stand_in_error(const Socket& socket, long result) {
@@ -124,7 +143,8 @@ long take_held_error(Socket& socket) {
 }
 
 bool was_error_told(const Socket& socket) {
-  return socket.holders.may_be_shared() && surely_has_lasting_mark(socket.descriptor, wire::kToldMark);
+  return (socket.holders.may_be_shared() || may_have_told_taker(socket)) &&
+         surely_has_lasting_mark(socket.descriptor, wire::kToldMark);
 }
 
 }  // namespace nearwire::guest
