@@ -21,17 +21,25 @@ base::Descriptor make_bell() {
   return bell;
 }
 
+std::future<base::Descriptor> take_or_make_netns(base::Descriptor inherited) {
+  const auto when = inherited ? std::launch::deferred : std::launch::async;
+  return std::async(when, [inherited = std::move(inherited)]() mutable {
+    if (inherited) return std::move(inherited);
+    base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
+    return base::current_netns();
+  });
+}
+
 }  // namespace
 
 void ring_bell(int bell) {
   shutdown(bell, SHUT_RD);
 }
 
-BellFoundry::BellFoundry()
-    : netns_(std::async(std::launch::async, [] {
-        base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
-        return base::current_netns();
-      })) {}
+BellFoundry::BellFoundry(base::Descriptor inherited) {
+  static const std::shared_future<base::Descriptor> netns = take_or_make_netns(std::move(inherited));
+  netns_ = netns;
+}
 
 std::array<base::Descriptor, 2> BellFoundry::make_two() const {
   return base::in_netns(netns_.get().get(), [] { return std::array{make_bell(), make_bell()}; });

@@ -15,10 +15,11 @@ void ring_bell(int bell);
 // Makes bells in a network namespace of its own, so that they lead nowhere.
 class BellFoundry {
  public:
-  BellFoundry();
+  // All of a process's foundries share the namespace of the first, which takes `inherited` or makes one.
+  explicit BellFoundry(base::Descriptor inherited = {});
 
-  // Throws if the namespace cannot be made.
-  void await() const { netns_.get(); }
+  // Returns the namespace, or throws if it cannot be made.
+  int await() const { return netns_.get().get(); }
   [[nodiscard]] std::array<base::Descriptor, 2> make_two() const;
 
  private:

@@ -161,6 +161,7 @@ class Supervisor {
     const std::byte beat{};
     std::vector files{briefing.get(), totals_.get(), lock_.get(), fleet_.get()};
     if (control_socket_) files.push_back(control_socket_.get());
+    if (bells_netns_) files.push_back(bells_netns_.get());
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_ready_ = false;
 
@@ -197,7 +198,10 @@ class Supervisor {
         if (!tether_) return kill(worker_, SIGKILL), W_EXITCODE(0, SIGKILL);
         ++missed;
         missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
-        if (waits_for_whole_machine(worker_)) missed = missed_asleep = 0;
+        if (waits_for_whole_machine(worker_)) {
+          missed = missed_asleep = 0;
+          sd_notify(0, "WATCHDOG=1");
+        }
       }
       if (hear_worker()) missed = missed_asleep = 0;
       take_signals();
@@ -232,6 +236,7 @@ class Supervisor {
       if (size <= 0) break;
       if (!files.empty()) records_ = std::move(files[0]);
       if (files.size() > 1) control_socket_ = std::move(files[1]);
+      if (files.size() > 2) bells_netns_ = std::move(files[2]);
       if (beat == kFarewell) program_.reset();
       heard |= beat != kFarewell;
     }
@@ -271,6 +276,7 @@ class Supervisor {
   base::Descriptor tether_;
   base::Descriptor records_;
   base::Descriptor control_socket_;  // kept for the next worker, which may find the disk stalled
+  base::Descriptor bells_netns_;     // likewise, since making one waits for the lock on links
   // That of the last worker, unless it ended in order. The one on disk may be unable to seal its channels.
   base::Descriptor program_;
   pid_t worker_ = 0;

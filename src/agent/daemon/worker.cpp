@@ -6,6 +6,7 @@
 #include <asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
+#include "agent/channels/waking.hpp"
 #include "agent/daemon/closer.hpp"
 #include "agent/daemon/control_socket.hpp"
 #include "agent/daemon/host.hpp"
@@ -87,11 +88,13 @@ class Worker {
   }
 
  private:
-  // The supervisor keeps the configuration and the control socket. It gets `records` only at the very end.
+  // The supervisor keeps the configuration, the control socket and the bells' namespace. It gets `records`
+  // only at the very end.
   void leave_to_successor(nlohmann::json records = {}) {
     const base::Descriptor file = file_of(succession_.added_to(std::move(records)));
     std::vector files{file.get()};
-    if (control_->descriptor() >= 0) files.push_back(control_->descriptor());
+    if (control_->descriptor() >= 0)
+      files.insert(files.end(), {control_->descriptor(), BellFoundry().await()});
     send_beat(files);
   }
 
@@ -235,15 +238,15 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket if an
-  // earlier worker has left one.
+  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket and the
+  // bells' namespace if an earlier worker has left them.
   std::vector<base::Descriptor> files;
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }
   if (files.size() == 3)
     base::fail("the supervisor is of release 0.2.0: restart the agent, which drops no connection");
-  files.resize(5);
+  files.resize(6);
   std::ignore = ftruncate(files[3].get(), 0);  // that release would believe it after going back
   prctl(PR_SET_NAME, "nearwire");              // the supervisor may have named the program by a descriptor
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
@@ -255,6 +258,7 @@ void work() {
     Succession succession(briefing);
     const Settings& settings = succession.configuration().settings;
     log::start(settings.name, settings.log_level);
+    const BellFoundry bells(std::move(files[5]));
     worker.emplace(briefing, std::move(succession), files[1].get(), std::move(files[4]));
     worker->run();
   } catch (const std::exception& error) {
