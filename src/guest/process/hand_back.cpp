@@ -384,10 +384,13 @@ bool try_to_pin_for_call(Socket& socket) {
   return false;
 }
 
-// A registered file or an asynchronous request outlasts its descriptor, and so this process's mark. Only the
-// kernel's count can then tell a relative that it is the only holder. A later child inherits the barrier.
+// An unseen copy, a registered file or an asynchronous request outlasts its descriptor, and so this process's
+// mark. Only the kernel's count can then tell a relative that it is the only holder. A later child inherits
+// the barrier.
 void bar_for_kernel(Socket& socket, wire::Reason reason) {
-  const bool may_outlast_mark = reason == wire::Reason::kIoUring || reason == wire::Reason::kUnknownCall;
+  const bool may_outlast_mark = reason == wire::Reason::kIoUring || reason == wire::Reason::kUnknownCall ||
+                                reason == wire::Reason::kRawSystemCalls ||
+                                reason == wire::Reason::kGeneratedCode;
   if (may_outlast_mark && socket.holders.has_relatives() &&
       socket.holders.census(socket.descriptor) != Census::kAlone)
     socket.holders.disown(socket.descriptor);
