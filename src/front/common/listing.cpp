@@ -226,7 +226,6 @@ uint32_t Listing::padding_for_jump() const {
 void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
   list(offset_ + kSystemCallLength, offset_ + kReach);
   landings_ = landings;
-  site.before = site.after = site.padding = 0;
   site.number = static_cast<int16_t>(number());
   if (landings_.are_computed) {
     // Some builds of glibc take a lock inside printf, which has computed jumps.
@@ -241,17 +240,11 @@ void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
   int before = room_before(kJumpLength, free_from);
   int after = 0;
   if (before >= kShortJumpLength && before < kJumpLength) site.padding = padding_for_jump();
-  // A short jump cannot be made to trap, and a copy may leave its padding behind.
-  if (before < kJumpLength && (site.padding == 0 || landings_.is_exposed)) {
+  if (before < kJumpLength && site.padding == 0) {
     constexpr int kWanted = kJumpLength - kSystemCallLength;
-    const int later = before < kWanted ? room_after(kWanted) : 0;
-    if (const int earlier = room_before(kWanted - later, free_from); earlier + later >= kWanted) {
-      before = earlier;
-      after = later;
-      site.padding = 0;
-    } else if (site.padding == 0) {
-      return;
-    }
+    after = before < kWanted ? room_after(kWanted) : 0;
+    before = room_before(kWanted - after, free_from);
+    if (before + after < kWanted) return;
   }
   site.before = static_cast<uint8_t>(before);
   site.after = static_cast<uint8_t>(after);

@@ -85,13 +85,8 @@ void Sites::plan_for_any_landing(const FileImage& file) {
   if (has_runtime && (!file.headers->is_program() || file.headers->is_go())) return;
   if (has_runtime) expose_named_functions(file);
   for (size_t index = 0; index < count_; ++index) {
-    bool& is_exposed = landings_[index].is_exposed;
-    is_exposed = (is_exposed || !has_runtime) && !must_stay_as_it_is(work_->sites[index]);
-  }
-  plan();
-  for (size_t index = 0; index < count_; ++index) {
     Site& site = work_->sites[index];
-    if (!landings_[index].is_exposed) continue;
+    if ((has_runtime && !landings_[index].is_exposed) || must_stay_as_it_is(site)) continue;
     site.is_exposed = 1;
     site.number = Site::kAnyNumber;
   }

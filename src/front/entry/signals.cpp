@@ -85,13 +85,11 @@ bool mend_stray_jump(greg_t& next, const uint8_t* fetched) {
 
 bool mend_jump(const siginfo_t& info, greg_t& next) {
   const auto* address = guest::pointer<const uint8_t>(next);
-  if (info.si_code != SI_KERNEL) {
-    const auto* fetched = static_cast<const uint8_t*>(info.si_addr);
-    return static_cast<size_t>(fetched - address) < kLongestInstruction && mend_stray_jump(next, fetched);
-  }
-  const uint8_t* moved = way_on_from_trap(address);
-  if (moved != nullptr) next = word(moved);
-  return moved != nullptr || (is_beside_gate(address) && mend_stray_jump(next, address));
+  if (const uint8_t* moved = info.si_addr != address ? way_on_from_trap(address) : nullptr)
+    return next = word(moved), true;
+  if (info.si_code == SI_KERNEL) return is_beside_gate(address) && mend_stray_jump(next, address);
+  const auto* fetched = static_cast<const uint8_t*>(info.si_addr);
+  return static_cast<size_t>(fetched - address) < kLongestInstruction && mend_stray_jump(next, fetched);
 }
 
 }  // namespace

@@ -33,7 +33,11 @@ class CodeWriter {
 
   // Within one cache line, in code that other threads may be running.
   void write_at_once(const void* address, int32_t value) const {
-    if (is_writable_) asm volatile("movl %1, (%0)" : : "r"(address), "r"(value) : "memory");
+    if (is_writable_) {
+      asm volatile("movl %1, (%0)" : : "r"(address), "r"(value) : "memory");
+    } else {
+      write(address, &value, sizeof value);
+    }
   }
 
  private:

@@ -21,11 +21,11 @@ constexpr int kKeyCheckLength = 9;
 constexpr int kLongBranchLength = 6;
 constexpr uintptr_t kLowest = 64UL << 10;  // of the addresses that may be mapped
 
-// `hlt`, and the other instructions that only the kernel may run. Each gives SIGSEGV by its first byte. As
-// the highest byte of a distance, the last four lead upwards and the others downwards.
-constexpr uint8_t kTraps[] = {0xf4, 0xfa, 0xfb, 0xec, 0xed, 0xee, 0xef, 0xe4,
-                              0xe5, 0xe6, 0xe7, 0x6c, 0x6d, 0x6e, 0x6f};
-constexpr size_t kUpwardTraps = 4;
+// `hlt`, and other instructions that only the kernel may run. Each gives SIGSEGV by its first byte. As the
+// highest byte of a distance, each leads downwards.
+constexpr uint8_t kTraps[] = {0xf4, 0xfa, 0xfb, 0xec, 0xed, 0xee, 0xef, 0xe4, 0xe5, 0xe6, 0xe7};
+// `ljmp *(%rax)` is a trap too. It begins with the highest byte of a short distance downwards.
+constexpr uint8_t kLongTrap[] = {0xff, 0x28};
 
 // The stubs for one stretch of code follow this, in the order of their sites. The memory is never unmapped,
 // since a signal handler on any thread may be looking at it.
@@ -250,32 +250,29 @@ bool make_gate(const uint8_t* gate, const uint8_t* start) {
   return is_made;
 }
 
-bool has_instruction_at(const uint8_t* from, const uint8_t* address, const uint8_t* end) {
-  while (from < address) from += std::max<int>(decode(from, end).length, 1);
-  return from == address;
-}
-
 // Gives a gate to a stub that is to begin at `start`. The distances come in turn, since a copy's stub is
-// known by its distance. Gates go below the code if they can, since the heap or the stack grows into the
-// space above.
+// known by its distance. Gates lie only below the code, since the space above is for the heap, the stack and
+// the program's fixed mappings. So low code has few places, and may have to do with traps in two bytes.
 void add_gate_with_traps(Stub& stub, const uint8_t* start) {
   constexpr long kLowCode = 512L << 20;
+  constexpr size_t kStepsBelowLowCode = 63;  // of 64 KiB
   constexpr size_t kKinds = std::size(kTraps);
-  constexpr int kTries = 1024;
   static size_t turn;
-  const bool is_low = guest::word(stub.site) < kLowCode;
-  const bool may_be_near =
-      is_low && (stub.to_jump != 0 || !has_instruction_at(stub.site, stub.site + kJumpLength - 1,
-                                                          stub.return_address + stub.after));
-  const std::span highest =
-      is_low ? std::span(kTraps).last(kUpwardTraps) : std::span(kTraps).first(kKinds - kUpwardTraps);
-  for (int tries = 0; tries < kTries; ++tries) {
+  const uint8_t* from = stub.jump() + kJumpLength;
+  const bool is_low = guest::word(from) < kLowCode;
+  const int most = is_low ? 128 : 1024;
+  for (int tries = 0; tries < most; ++tries) {
     const size_t next = turn++;
     const uint8_t bytes[] = {
-        kTraps[next / kKinds / kKinds % kKinds], kTraps[next / kKinds % kKinds], kTraps[next % kKinds],
-        may_be_near && tries < kTries / 2 ? uint8_t{0xff} : highest[next / kKinds % highest.size()]};
-    const auto distance = value_at<int32_t>(bytes, 0);
-    if (!make_gate(stub.jump() + kJumpLength + distance, start)) continue;
+        kTraps[(next + next / kKinds / kKinds) % kKinds], kTraps[next / kKinds * 4 % kKinds],
+        kTraps[next % kKinds],
+        is_low ? kLongTrap[0] : kTraps[(next / kKinds + next / kKinds / kKinds) % kKinds]};
+    auto distance = value_at<int32_t>(bytes, 0);
+    if (is_low && tries >= most / 2) {
+      const long step = guest::word(1 + next % kStepsBelowLowCode);
+      distance += static_cast<int32_t>((step - (guest::word(from + distance) >> 16)) << 16);
+    }
+    if (!make_gate(from + distance, start)) continue;
     stub.distance = distance;
     return;
   }
@@ -334,12 +331,27 @@ bool keeps_call(const Stub& stub) {
   return stub.call + kSystemCallLength == stub.return_address;
 }
 
+// Whether one of two bytes or more began where the jump has its last byte.
+bool has_long_instruction_at_end_of_jump(const Stub& stub) {
+  const uint8_t* end = stub.code + Stub::kEnter;
+  const uint8_t* at = end - stub.moved;
+  const uint8_t* wanted = at + kJumpLength - 1;
+  while (at < std::min(wanted, end)) at += std::max<int>(decode(at, end).length, 1);
+  if (at < wanted) {
+    wanted += Stub::kCall - Stub::kEnter;
+    end = stub.code + Stub::kCall + kSystemCallLength + stub.after;
+    for (at = stub.code + Stub::kCall; at < wanted;) at += std::max<int>(decode(at, end).length, 1);
+  }
+  return at == wanted && decode(at, end).length != 1;
+}
+
 // Returns its size. The rest of the room traps, in case a jump that could not be seen lands there.
 size_t assemble_room(const Stub& stub, const uint8_t* target, uint8_t* into) {
   const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
   std::fill_n(into, size, kTraps[0]);
   if (Assembler room(into, stub.site); stub.to_jump == 0) {
     room.relative({0xe9}, target);
+    if (size > kJumpLength && has_long_instruction_at_end_of_jump(stub)) into[kJumpLength] = kLongTrap[1];
   } else {
     room.bytes({0xeb, static_cast<uint8_t>(stub.to_jump - kShortJumpLength)});
   }
@@ -557,8 +569,10 @@ const uint8_t* way_on_from_trap(const uint8_t* address) {
   const auto holds = [=](const Stub& stub) {
     return stub.site < address && address < stub.return_address + stub.after;
   };
-  return find_gated(holds) != nullptr && std::ranges::count(kTraps, *address) != 0 ? new_place_of(address)
-                                                                                   : nullptr;
+  return find_gated(holds) != nullptr && (std::ranges::count(kTraps, *address) != 0 ||
+                                          (address[0] == kLongTrap[0] && address[1] == kLongTrap[1]))
+             ? new_place_of(address)
+             : nullptr;
 }
 
 bool is_beside_gate(const uint8_t* address) {

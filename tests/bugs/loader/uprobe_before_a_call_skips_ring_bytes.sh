@@ -10,7 +10,7 @@
 # shellcheck source=tests/support/scenarios/tail.sh
 . "$(dirname "$0")/scenarios/tail.sh"
 
-# The library passes for a libc by its `rt_sigaction`. Any other file's `syscall` would move, and need no backstop.
+# The library passes for a libc by its `rt_sigaction`. In the program itself the `syscall` moves, and needs no backstop.
 cat >take.s <<'END'
   .globl take; .type take, @function
 take: mov %rdx, %rdx; mov $0, %eax; syscall; ret
@@ -45,4 +45,6 @@ END
 gcc -shared take.s -o take.so && gcc -w client.c "$work/take.so" -o client || exit 2
 compare_tails "$work/client" $((control ? 0 : 3))
 need_call_turned_back
+gcc -w client.c take.s -o own || exit 2
+compare_tails "$work/own" $((control ? 0 : 3))
 exit $result
