@@ -35,16 +35,16 @@ void Node::look_for_restore(const AddressRecord& record, Time now) {
   const Directory::Dossiers all = directory_.with_address(record.key.address);
   const auto next = std::ranges::find_if(all, [&](const Directory::Dossier* other) {
     return other->record.incarnation == record.incarnation && other->record.fate == VmFate::kRunning &&
-           !other->record.is_awaited();
+           (other->record.is_awaited() ? other->dumped > known.dumped : !other->departed);
   });
-  const Endpoint& host = record.host.endpoint;
-  const bool is_host_gone = !peers_.contains(host) || membership_.silence_of(host);
-  has_missing_vm_ |= next == all.end();
+  const bool is_next_here = next != all.end() && (*next)->record.host == self_;
+  has_missing_vm_ |= next == all.end() || is_next_here;
   if (next == all.end()) {
     if (now >= known.restore_due()) directory_.note_leaving(record, Stage::kMissing, now);
   } else if (record.host.boot == self_.boot) {
     directory_.end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
-  } else if (record.host.is_other_boot_of(self_) || (is_host_gone && (*next)->record.host == self_)) {
+  } else if (record.host.is_other_boot_of(self_) || (is_next_here && now >= (*next)->learned + kShortCut)) {
+    // The agent that dumped it has not done this.
     directory_.revise(record.key, VmFate::kRemoved, now, record.anchor);
   }
 }

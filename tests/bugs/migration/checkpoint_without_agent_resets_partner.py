@@ -10,7 +10,7 @@ checkpointed while the agent is stopped, and the next agent starts before the re
 import signal
 import time
 
-from rig.box import CONTROL, run
+from rig.box import CONTROL, run, until
 from scenarios.numbered_pair import Pair, main
 
 
@@ -19,7 +19,8 @@ def case(host):
     file = host.folder / "moved.tar"
     host.agent.send_signal(signal.SIGINT)
     host.agent.wait(60)
-    time.sleep(2)
+    lines = int(pair.noted("read"))
+    until(lambda: int(pair.noted("read")) > lines + 100, "the stream to go on over TCP", 100)
     if CONTROL:
         host.start_agent()
     pair.hush(True)
