@@ -9,6 +9,7 @@ The same client lost none when it started commands by `vfork`, or none at all. N
 The agent reports stalls only for running rings, and a socket with no slot has no last byte to resend. Any other seal before the resend should act alike.
 
 **Not fixed.** A fork could resend the last byte of every socket with keepalive whose ring is unread. But before a probe has gone unanswered, a paused reader looks like one that has yet to run.
-So each fork of a busy Redis would make many readers copy their bytes out of frozen rings. We did not build or measure that.
+So each fork of a busy Redis would make many readers copy their bytes out of frozen rings. A fork now [does that for a short keepalive, or for old bytes](short_keepalive_ends_request_after_fork.md).
+The script turns keepalive on only after its fork, and still fails. By reading, so does a socket that leaves its slot for an `exec` or to be passed.
 
 **Test.** `tests/bugs/sockets/keepalive_ends_request_after_fork_in_pause.py`. On plain TCP the connection outlasts the pause.

@@ -15,6 +15,7 @@
 #include "guest/process/showing.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/idle_child.hpp"
+#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -35,7 +36,9 @@ bool is_connection(const Socket& socket) {
 // With process_lock. All are sealed first, so that the peers and the agent work on them side by side.
 bool seal_and_save_all() {
   for (Socket& socket : sockets) {
-    if (is_connection(socket)) end_rings(socket);
+    if (!is_connection(socket)) continue;
+    resend_before_new_holder(socket);
+    end_rings(socket);
   }
   bool has_saved_all = true;
   for (Socket& socket : sockets) {

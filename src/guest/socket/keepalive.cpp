@@ -24,6 +24,29 @@ bool would_be_in_flight(const Socket& socket) {
   return info.tcpi_probes != 0 && time_since(to_ticks(written_at)) < info.tcpi_last_ack_recv * kMillisecond;
 }
 
+// A reader that has yet to run looks like a paused one, and a resend makes it copy its bytes. So new bytes
+// count only if the probes would end the connection soon.
+bool would_be_probed_in_vain(const Socket& socket) {
+  constexpr int kShortSeconds = 120;
+  const channel::Ring& ring = socket.out.ring.ring();
+  const auto option = [&](int level, int name) {
+    int value = 0;
+    return get_option(socket.descriptor, level, name, value) ? value : 0;
+  };
+  if (!is_running(ring) || !has_unread(ring) ||
+      __atomic_load_n(&socket.in.tcp.calls, __ATOMIC_RELAXED) != 0 || option(SOL_SOCKET, SO_KEEPALIVE) == 0)
+    return false;
+  const int probing = option(IPPROTO_TCP, TCP_KEEPINTVL) * option(IPPROTO_TCP, TCP_KEEPCNT);
+  return rough_now() - rough_time_of(stamp_of(ring)) > kSecond ||
+         option(IPPROTO_TCP, TCP_KEEPIDLE) + probing < kShortSeconds;
+}
+
+void put_byte_in_flight(Socket& socket) {
+  begin_draining(socket);
+  resend_last_byte(socket);
+  settle(socket);
+}
+
 }  // namespace
 
 bool has_user_timeout(const Socket& socket) {
@@ -42,11 +65,12 @@ bool needs_kernels_timer(const Socket& socket) {
 
 void resend_to_silent_peers() {
   for (Socket& socket : sockets) {
-    if (!socket.is(State::kRing) || !would_be_in_flight(socket)) continue;
-    begin_draining(socket);
-    resend_last_byte(socket);
-    settle(socket);
+    if (socket.is(State::kRing) && would_be_in_flight(socket)) put_byte_in_flight(socket);
   }
+}
+
+void resend_before_new_holder(Socket& socket) {
+  if (socket.is(State::kRing) && would_be_probed_in_vain(socket)) put_byte_in_flight(socket);
 }
 
 }  // namespace nearwire::guest

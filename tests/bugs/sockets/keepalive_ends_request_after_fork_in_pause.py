@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: Keepalive ends a connection whose request waits in a ring for a paused VM, if the client forks within about 2 s of sending it, or before its first probe.
+# Fault: Keepalive ends a connection whose request waits in a ring for a paused VM, if the client forks and only then turns keepalive on. So it does if the fork comes within a second of the request, and the pause outlasts a keepalive of two minutes or more.
 # Harm: reset
 # Rank: 38
 # Why: The fork makes the socket leave its slot with nothing in flight, and only a socket with a slot resends its last byte.
