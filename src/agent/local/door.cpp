@@ -92,6 +92,7 @@ void Door::hear(Callers::iterator caller) {
   const Request request = receive_request(caller->socket.native_handle(), descriptors);
   const bool is_challenge = std::holds_alternative<wire::Challenge>(request);
   if (is_challenge) prove_identity(caller->socket.native_handle());
+  if (is_challenge && !listener_.is_open()) return;  // `close` comes back for what follows
   if ((is_challenge || std::holds_alternative<Nothing>(request)) && listener_.is_open()) {
     return caller->socket.async_wait(kReadable, in_turn([this, caller] { hear(caller); }));
   }

@@ -96,7 +96,10 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
 
 Request receive_request(int socket, std::vector<base::Descriptor>& descriptors) {
   std::array<std::byte, sizeof(Request)> buffer;  // what does not fit is of a later release
-  const ssize_t size = base::receive_untrusted(socket, buffer, descriptors, kMostDescriptors);
+  const auto receive = [&] { return base::receive_untrusted(socket, buffer, descriptors, kMostDescriptors); };
+  ssize_t size = receive();
+  // A guest that has ended without reading the answer to its challenge leaves this before its messages.
+  if (size < 0 && errno == ECONNRESET) size = receive();
   if (size < 0 && errno == EAGAIN) return Nothing{};
   if (size < 0 && errno == ETOOMANYREFS) return Malformed{};
   if (size <= 0) return Ended{};

@@ -14,8 +14,8 @@ namespace {
 Identity identify_by_credentials(int socket) {
   ucred peer{};
   if (!get_option(socket, SOL_SOCKET, SO_PEERCRED, peer)) return Identity::kImpostor;
-  if (peer.uid == 0) return Identity::kAgent;
-  return peer.pid == 0 ? Identity::kNotYetKnown : Identity::kImpostor;
+  if (peer.pid == 0) return Identity::kNotYetKnown;
+  return peer.uid == 0 ? Identity::kAgent : Identity::kImpostor;
 }
 
 Identity read_proof(int socket) {
@@ -25,7 +25,8 @@ Identity read_proof(int socket) {
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))]{};
   msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
   set_option(socket, SOL_SOCKET, SO_PASSCRED, 1);
-  const long size = sys(SYS_recvmsg, socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  long size = -ECONNRESET;  // which an agent that dies on unread requests leaves in front of its answer
+  while (size == -ECONNRESET) size = sys(SYS_recvmsg, socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   set_option(socket, SOL_SOCKET, SO_PASSCRED, 0);
   if (size == -EAGAIN) return Identity::kNotYetKnown;
   const cmsghdr* part = size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
@@ -45,7 +46,11 @@ long dial(std::string_view name, int flags) {
     sys(SYS_close, socket);
     return result;
   }
-  if (identify_by_credentials(static_cast<int>(socket)) == Identity::kNotYetKnown) {
+  return socket;
+}
+
+long challenged(long socket) {
+  if (socket >= 0 && identify_by_credentials(static_cast<int>(socket)) == Identity::kNotYetKnown) {
     const wire::Challenge challenge;
     sys(SYS_sendto, socket, &challenge, sizeof challenge, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   }
@@ -54,18 +59,27 @@ long dial(std::string_view name, int flags) {
 
 }  // namespace
 
+long dial_for_session(int flags) {
+  return challenged(dial_agent(flags));
+}
+
 long dial_agent(int flags) {
   return dial(wire::kAgentAddress, flags);
 }
 
 long dial_for_hand_back(int flags) {
-  const long socket = dial_agent(flags);
-  return socket == -ECONNREFUSED ? dial(wire::kPartingAddress, flags) : socket;
+  const long socket = dial_for_session(flags);
+  return socket == -ECONNREFUSED ? challenged(dial(wire::kPartingAddress, flags)) : socket;
 }
 
 Identity identify(int socket) {
   const Identity identity = identify_by_credentials(socket);
   return identity == Identity::kNotYetKnown ? read_proof(socket) : identity;
+}
+
+bool is_roots(int socket) {
+  ucred peer{};
+  return get_option(socket, SOL_SOCKET, SO_PEERCRED, peer) && peer.uid == 0;
 }
 
 bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {

@@ -2,7 +2,8 @@
 // network can take its address, and would be sent sockets and could hand out channels of its own.
 //
 // The agent is root. Inside a user namespace that may not show, since every user from outside looks the same.
-// So a listener outside the process's PID namespace may prove itself instead (wire::Challenge).
+// And a container that shares the network has a root of its own. So a listener outside the process's PID
+// namespace must prove itself instead (wire::Challenge).
 #pragma once
 
 #include <cstddef>
@@ -12,12 +13,15 @@ namespace nearwire::guest {
 enum class Identity { kAgent, kImpostor, kNotYetKnown };
 
 // Returns a new socket connected to whoever has the agent's address, or -errno. Until `identify` says kAgent,
-// the caller sends nothing on it, and reads nothing.
-long dial_agent(int flags);
+// the caller reads nothing from it, and sends nothing except a session's messages to root.
+long dial_for_session(int flags);
 // The same, and it also reaches the agent of a VM that has departed.
 long dial_for_hand_back(int flags);
+// For a message that anybody may read, and that has no answer.
+long dial_agent(int flags);
 // Never waits.
 Identity identify(int socket);
+bool is_roots(int socket);
 
 bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1);
 

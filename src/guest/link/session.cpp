@@ -21,6 +21,7 @@ constexpr int64_t kLastRetry = 500 * kMillisecond;
 int agent = -1;
 int stranger = -1;  // becomes `agent` once its other end has proved to be one
 int bell = -1;
+bool awaits_proof;   // `agent` is root's, and nothing that it says counts yet
 bool agent_is_gone;  // a message could not be sent, and what the agent had queued is still to be read
 Atomic<int64_t> retry_at;
 int64_t retry_delay;  // the last one, or 0
@@ -111,10 +112,11 @@ bool begin_session() {
   if (retry_delay == kLastRetry) leave_home_if_agent_is_silent();
   retry_delay = std::clamp(retry_delay * 2, kFirstRetry, kLastRetry);
   retry_at.store(rough_now() + retry_delay);
-  if (stranger < 0) stranger = make_private(dial_agent(SOCK_NONBLOCK));
+  if (stranger < 0) stranger = make_private(dial_for_session(SOCK_NONBLOCK));
   if (stranger < 0) return false;
   const Identity identity = identify(stranger);
-  if (identity == Identity::kNotYetKnown) return false;
+  awaits_proof = identity == Identity::kNotYetKnown;
+  if (awaits_proof && !is_roots(stranger)) return false;
   agent = std::exchange(stranger, -1);
   if (identity == Identity::kImpostor || !send_hello()) close_private(agent);
   return has_agent();
@@ -142,6 +144,12 @@ bool session_has_room_for_offer() {
 }
 
 std::optional<AgentMessage> receive_from_agent() {
+  if (agent >= 0 && awaits_proof) {
+    const Identity identity = identify(agent);
+    if (identity == Identity::kNotYetKnown) return std::nullopt;
+    if (identity == Identity::kImpostor) close_session();
+    awaits_proof = false;
+  }
   while (agent >= 0) {
     AgentMessage message{};
     iovec body{&message, sizeof message};
