@@ -39,7 +39,7 @@ uint16_t checksum(const Flow& flow, const Bytes& tcp) {
   return internet_checksum(std::as_bytes(std::span(covered)), IPPROTO_TCP + tcp.size());
 }
 
-Bytes tcp_part(const Flow& flow, const Segment& segment) {
+Bytes tcp_part(const Flow& flow, const Segment& segment, std::string_view payload = {}) {
   const bool urgent = (segment.flags & Segment::kUrgent) != 0;
   tcphdr header{};
   header.th_sport = htons(flow.local.port);
@@ -53,6 +53,7 @@ Bytes tcp_part(const Flow& flow, const Segment& segment) {
   Bytes bytes;
   append(bytes, &header, sizeof header);
   if (urgent || segment.has_filler) bytes.push_back(segment.urgent_byte);
+  if (!payload.empty()) append(bytes, payload.data(), payload.size());
   header.th_sum = checksum(flow, bytes);
   std::memcpy(bytes.data(), &header, sizeof header);
   return bytes;
@@ -102,8 +103,9 @@ base::Descriptor open_steered(int family, const Steering& steering) {
   return raw;
 }
 
-Bytes whole_packet(const Flow& flow, const Segment& segment, uint8_t service = 0) {
-  const Bytes tcp = tcp_part(flow, segment);
+Bytes whole_packet(const Flow& flow, const Segment& segment, uint8_t service = 0,
+                   std::string_view payload = {}) {
+  const Bytes tcp = tcp_part(flow, segment, payload);
   Bytes packet = ip_header(flow, tcp.size(), service & ~IPTOS_ECN_MASK);
   append(packet, tcp.data(), tcp.size());
   return packet;
@@ -137,7 +139,7 @@ Bytes route_from(const Address& source, uint32_t interface) {
   return control_message(IPPROTO_IPV6, IPV6_PKTINFO, info);
 }
 
-void send_by_ipv6(const Flow& flow, const Segment& segment, int device) {
+void send_by_ipv6(const Flow& flow, const Segment& segment, int device, std::string_view payload) {
   const base::Descriptor raw = open_raw(AF_INET6, IPPROTO_TCP);
   set_option(raw.get(), SOL_SOCKET, SO_MARK, Injector::kMark);
   set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, device);
@@ -145,7 +147,7 @@ void send_by_ipv6(const Flow& flow, const Segment& segment, int device) {
   const sockaddr_storage from = Endpoint{flow.local.address, 0}.name(AF_INET6);
   base::check(bind(raw.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from),
               "cannot stand in for {}", flow.local.text());
-  send_packet(raw.get(), flow, tcp_part(flow, segment));
+  send_packet(raw.get(), flow, tcp_part(flow, segment, payload));
 }
 
 }  // namespace
@@ -155,15 +157,15 @@ Injector::Injector(int family) : socket_(open_raw(family)) {
 }
 
 // The kernel makes a link-local header only for a given link.
-void Injector::send(const Flow& flow, const Segment& segment) const {
+void Injector::send(const Flow& flow, const Segment& segment, std::string_view payload) const {
   if (!flow.local.address.is_v4() && !flow.local.address.is_link_local())
-    return send_by_ipv6(flow, segment, 0);
-  send_packet(socket_.get(), flow, whole_packet(flow, segment));
+    return send_by_ipv6(flow, segment, 0, payload);
+  send_packet(socket_.get(), flow, whole_packet(flow, segment, 0, payload));
 }
 
-void deliver_from_peer(const Flow& flow, const Segment& segment, int device) {
-  if (flow.local.address.is_v4()) return Injector(AF_INET).send(flow, segment);
-  send_by_ipv6(flow, segment, device);
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device, std::string_view payload) {
+  if (flow.local.address.is_v4()) return Injector(AF_INET).send(flow, segment, payload);
+  send_by_ipv6(flow, segment, device, payload);
 }
 
 void Injectors::try_to_send(const Flow& flow, const Segment& segment) {

@@ -49,7 +49,7 @@ class Injector {
   explicit Injector(int family);
 
   // Sends `segment` from `flow.local` to `flow.remote`.
-  void send(const Flow& flow, const Segment& segment) const;
+  void send(const Flow& flow, const Segment& segment, std::string_view payload = {}) const;
 
   // Finds out whether `flow.remote`'s socket has lost its peer, and if so resets it. The socket answers a
   // stray SYN with an acknowledgement (RFC 5961), which a living peer ignores and any other kernel at that
@@ -62,7 +62,7 @@ class Injector {
 
 // As Injector::send, for a segment that a socket of the calling thread's namespace is to take as its peer's.
 // `device` is the socket's SO_BINDTOIFINDEX.
-void deliver_from_peer(const Flow& flow, const Segment& segment, int device);
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device, std::string_view payload = {});
 
 // An Injector for each address family, made in the calling thread's network namespace when it is first
 // needed.

@@ -19,6 +19,7 @@ namespace nearwire::sockets {
 namespace {
 
 constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
+constexpr uint32_t kLargestPayload = 60'000;     // of a made-up segment
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
 constexpr int kSegmentMilliseconds = 250;
@@ -42,6 +43,13 @@ uint8_t state_of(int socket) {
 
 void require_no_map(int socket) {
   if (is_in_socket_map(socket)) base::fail("the socket has been put in a BPF socket map meanwhile");
+}
+
+// Never destroyed, since threads may still use it while the process exits.
+bool machine_may_have_socket_map() {
+  static auto* const shared = new std::pair<std::mutex, SocketMapSearch>;
+  const std::lock_guard lock(shared->first);
+  return !shared->second.finds_none();
 }
 
 Flow flow_to_rebuild(const Flow& flow, bool closed) {
@@ -230,16 +238,39 @@ class Builder {
       restore_urgent(bytes[image_.urgent->offset], image_.urgent->unread);
       bytes.remove_prefix(image_.urgent->offset + 1);
     }
-    write(bytes);
+    needs_segment(bytes) ? receive(bytes) : write(bytes);
     if (restore_windows() != received_end_) throw SegmentTaken();
     if (image_.fin_received && by_segments_) restore_fin();
   }
 
-  // The guard must drop its acknowledgement, which a peer that closed long ago would answer with a reset. The
-  // kernel puts that off, unless more than a segment seems to be unacknowledged.
+  // A map can take the socket at any moment, and its program could give a `write` to the peer. But crash
+  // detection would take a second segment with bytes for a sign of the peer's life.
+  [[nodiscard]] bool needs_segment(std::string_view bytes) const {
+    return by_segments_ && !image_.urgent && !bytes.empty() && bytes.size() <= kLargestPayload &&
+           machine_may_have_socket_map();
+  }
+
+  void receive(std::string_view bytes) {
+    const uint32_t first = restore_windows();
+    auto window = get_option<tcp_repair_window>(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW);
+    window.rcv_wnd += kLargestPayload;
+    set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
+    inject(
+        {.flags = Segment::kAck, .sequence = first, .acknowledged = image_.outgoing_start},
+        [&] { return end_of(socket_, TCP_RECV_QUEUE) != first; }, bytes);
+    if (get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_data_segs_in != 1) throw SegmentTaken();
+    acknowledge_now();
+  }
+
   void restore_fin() {
-    constexpr uint32_t kThisOnce = 2;
     receive_one({.flags = Segment::kFin | Segment::kAck});
+    acknowledge_now();
+  }
+
+  // The guard must drop the acknowledgement, which a peer that closed long ago would answer with a reset. The
+  // kernel puts that off, unless more than a segment seems to be unacknowledged.
+  void acknowledge_now() {
+    constexpr uint32_t kThisOnce = 2;
     auto window = get_option<tcp_repair_window>(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW);
     window.rcv_wup -= kLargestPacket;
     window.rcv_wnd += kLargestPacket;
@@ -290,10 +321,11 @@ class Builder {
 
   // The kernel as a rule handles the segment before the call returns, but may defer it under load.
   template <typename Condition>
-  void inject(Segment segment, const Condition& arrived) {
+  void inject(Segment segment, const Condition& arrived, std::string_view payload = {}) {
     segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.send_scale, UINT16_MAX);
     try {
-      deliver_from_peer(flow_.reversed(), segment, get_option(socket_, SOL_SOCKET, SO_BINDTOIFINDEX));
+      deliver_from_peer(flow_.reversed(), segment, get_option(socket_, SOL_SOCKET, SO_BINDTOIFINDEX),
+                        payload);
     } catch (const std::system_error&) {
       throw SegmentLost();
     }
