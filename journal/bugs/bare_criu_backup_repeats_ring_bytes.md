@@ -3,7 +3,7 @@
 **Found by.** A model, as what [an earlier fix](earlier_checkpoint_skips_ring_bytes.md) had left.
 
 **How it showed.** A VM ran on after `criu dump --leave-running`, and that dump was later restored. It then read line 70 in place of line 46, and its partner read line 46 in place of line 70.
-An image that is restored a second time has the same cause.
+A model tester showed the same for a podman checkpoint that is restored a second time. Its script passes with this fix, for either end.
 
 **Cause.** Ring bytes move no sequence number, so the image still fitted the partner's socket. To change the images, as `nearwire-runc` does for a backup, reaches no copy of them.
 

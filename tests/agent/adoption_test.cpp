@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "agent/channels/channel_file.hpp"
+#include "agent/channels/lease.hpp"
 #include "agent/placement/homes.hpp"
 #include "agent/processes/process.hpp"
 #include "lab/hypervisor/copy.hpp"
@@ -191,6 +192,19 @@ TEST_F(Adoption, AForgedLeaseCannotAimAResetAtAnotherSocket) {
   seat(connection.client).incoming().tail.fetch_add(5);
   host.agent.depart("vm0");
   EXPECT_FALSE(resets_on_close(other.client));
+}
+
+TEST_F(Adoption, AllOfALeases64BitsOfProofCount) {
+  const agent::LeaseSigner signer(agent::LeaseSigner::make_key());
+  const auto own = std::make_unique<channel::Channel>();
+  agent::Lease lease;
+  lease.ends[0].cookie = 7;
+  for (int bit = 0; bit < 64; ++bit) {
+    signer.write(*own, 1, 0, lease);
+    ASSERT_EQ(signer.read(*own, 1, 0).ends[0].cookie, lease.ends[0].cookie);
+    own->tenancy(0, 0).proof ^= uint64_t{1} << bit;
+    EXPECT_EQ(signer.read(*own, 1, 0).ends[0].cookie, agent::kNoCookie) << bit;
+  }
 }
 
 TEST_F(Adoption, AProcessKeepsItsHomeAndThePlannerStartsFromThere) {

@@ -18,15 +18,15 @@ std::string LeaseSigner::make_key() {
 LeaseSigner::LeaseSigner(const std::string& key) {
   static_assert(sizeof key_ == crypto_shorthash_KEYBYTES);
   sodium_hex2bin(key_.data(), key_.size(), key.data(), key.size(), nullptr, nullptr, nullptr);
-  id_ = sign(0, channel::kSlots, 0, {}) | 1;
+  id_ = static_cast<uint32_t>(sign(0, channel::kSlots, 0, {})) | 1;
 }
 
-uint32_t LeaseSigner::sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const {
+uint64_t LeaseSigner::sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const {
   const std::array<uint64_t, 6> facts{channel_id, slot, side, end.cookie, end.ports[0], end.ports[1]};
   std::array<unsigned char, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts,
                    key_.data());
-  uint32_t proof = 0;
+  uint64_t proof = 0;
   std::memcpy(&proof, hash.data(), sizeof proof);
   return proof;
 }

@@ -39,7 +39,7 @@ class LeaseSigner {
   [[nodiscard]] Lease read(const channel::Channel& memory, uint64_t channel_id, uint32_t slot) const;
 
  private:
-  [[nodiscard]] uint32_t sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const;
+  [[nodiscard]] uint64_t sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const;
 
   std::array<unsigned char, 16> key_{};
   uint32_t id_;

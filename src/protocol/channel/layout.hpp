@@ -147,7 +147,7 @@ struct Tenancy {
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
   uint64_t cookie;             // SO_COOKIE of the socket. Set by the agent
   uint16_t ports[2];           // agent: the socket's own port and its peer's
-  uint32_t proof;              // agent: lets its successor check that an agent wrote the rest
+  uint64_t proof;              // agent: lets its successor check that an agent wrote the rest
 };
 
 // How one side learns which of its rings have news, by reading a single cache line.
