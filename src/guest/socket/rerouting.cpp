@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/joining.hpp"
@@ -72,6 +73,16 @@ bool was_acknowledged_after_look(const channel::Ring& ring, const tcp_info& info
   return ((now - age - drift - ring.stamp.load()) & kLookBits) < kLookBits / 2;
 }
 
+// A reply by ring can beat the acknowledgement of its request every time, and keep each next one on TCP.
+void await_acknowledgement_now_and_then(Socket& socket) {
+  constexpr uint8_t kFirstToWait = 4;
+  constexpr int64_t kLongest = 4 * kMillisecond;
+  const uint8_t writes = ++socket.flow.rerouting.early_writes;
+  if (writes < kFirstToWait || !std::has_single_bit(writes)) return;
+  const int64_t until = rough_now() + kLongest;
+  while (queued_bytes(socket.descriptor, SIOCOUTQ) != 0 && rough_now() < until) nap(50 * kMicrosecond);
+}
+
 }  // namespace
 
 bool is_rerouted(const Socket& socket) {
@@ -113,6 +124,7 @@ bool confirm_sent(Socket& socket) {
   if (tcp.is_confirmed) return true;
   if (TcpLead& lead = socket.flow.writing_lead; !lead.is_reached(tcp.bytes))
     return lead.note_write(tcp.bytes), false;
+  await_acknowledgement_now_and_then(socket);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
@@ -121,7 +133,9 @@ bool confirm_sent(Socket& socket) {
   if (!adds_up || is_in_map(socket.descriptor)) return give_up_rings(socket);
   if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now))
     return false;
-  return tcp.is_confirmed = queue->length == 0;
+  if (queue->length != 0) return false;
+  socket.flow.rerouting.early_writes = 0;
+  return tcp.is_confirmed = true;
 }
 
 bool prove_run(Socket& socket) {
