@@ -6,6 +6,6 @@
 
 **Cause.** In a blackout, a kernel that still delivers is as silent as one that has crashed.
 
-**Fix.** The dead VM's host says with each claim whether that kernel answers its pings.
+**Fix.** The dead VM's host must first [say that no bytes remain](migrating_container_loses_tail_from_old_host.md).
 
 **Test.** `tests/bugs/migration/migrating_container_loses_clean_exits_tail.py`

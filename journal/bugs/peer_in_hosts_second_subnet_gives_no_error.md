@@ -1,11 +1,11 @@
-# A crash in the host's second subnet gives no error
+# A crash in the host's second subnet gave no error
 
-A model found it in 0.4.0, as an independent tester.
+**Found by.** A model tester.
 
-**How it shows.** A container with the default tenant gets no error when its peer on another host crashes, if its own host has an address in the peer's subnet and the fleet uses another.
+**How it showed.** A container with the default tenant got no error when its peer on another host crashed. Its own host had an address in the peer's subnet, and the fleet used another.
 
-**Cause, as read.** Under the default tenant, an address in one of the host's other subnets counts as private to that host, so news of a death elsewhere does not apply to it.
+**Cause.** Such a subnet counted as private to the host, to [spare a paused neighbour](twin_elsewhere_resets_paused_neighbour.md).
 
-**Fix.** It is open, and none has been tried yet.
+**Fix.** A death counts there for each connection that the dead VM's host names by its sequence numbers. No neighbour's can be among those. [A whole host's death](dead_host_in_second_subnet_gives_no_error.md) is still missed.
 
 **Test.** `tests/bugs/crashes/peer_in_hosts_second_subnet_gives_no_error.py`

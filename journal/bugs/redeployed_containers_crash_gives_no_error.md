@@ -1,17 +1,11 @@
-# Under the default tenant, a container gets no error when its peer on another host crashes, if a container on its own host has had that address before
+# A redeployed container's crash gave no error
 
-**Found by.** A model, as an independent tester of the operator's tools.
+**Found by.** A model tester.
 
-**Promise.** B3, B4 and F21. docs/runtimes.md: such a container "gets an error when its peer on another host of the fleet dies, 1.2 s later".
+**How it showed.** Under the default tenant, `db` ended on the client's host, and was started on another with the same address. It crashed there, and a blocked read had no error after 30 s.
 
-**How it shows.** `db` crashes or is removed on the client's host, and is started on another with the same address. The client connects, and `db`
-crashes. A blocked read has no error after 30 s. The script gives namespaces the tenants that the runtimes would.
+**Cause.** While the host's own tenant had a record of the address, however dead, no other host's record was consulted.
 
-**Cause.** `Strangers::covers` in src/agent/fleet/strangers.cpp:41 is false while the host's own tenant has a record of the address, however dead,
-unless it was checkpointed. So the other host's record is never consulted. By reading, the old record lasts an hour.
-
-**Runs.** The bug showed in each of the tester's runs, also with `stopped`. Control: ECONNRESET after 1.2 to 1.4 s. Plain TCP gives no error at all.
-
-**Not fixed.** No fix has been tried yet.
+**Fix.** Once the host's own container has ended and delivers nothing, a later death or doubt on another host counts too. Sockets that have been silent since the first death need no claim from that host, so the second cannot hide the first.
 
 **Test.** `tests/bugs/crashes/redeployed_containers_crash_gives_no_error.py`

@@ -145,6 +145,8 @@ void arrive_vm(const Options& options, json request) {
     if (!saved) base::fail("`nearwire vm depart --images` has written nothing in {}", options.images);
     control::note_restore(*saved, options.images, request.at("netns").get<std::string>());
     if (options.vm.incarnation == 0) request["incarnation"] = saved->incarnation;
+    if (saved->has_tenant && request.value("keeps_tenant", false))
+      request.update({{"tenant", saved->tenant}, {"keeps_tenant", false}});
   }
   options.agent().call("arrive", request);
 }

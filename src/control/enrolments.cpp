@@ -290,7 +290,8 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
                       false,
                       chosen.alias.empty() ? vm.name : chosen.alias.substr(0, kLongestStem),
                       chosen.tenant,
-                      chosen.is_infra};
+                      chosen.is_infra,
+                      chosen.brings_order};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
     return each.netns_cookie == cookie && each.network.empty();

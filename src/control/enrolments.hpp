@@ -29,13 +29,14 @@ struct Enrolment {
   std::string own_name;       // what it asked its VM to be called. An operator's switch matches that too
   bool chose_tenant = false;  // so no network changes it
   bool is_infra = false;      // it only holds a pod's namespaces, for containers that are enrolled too
+  bool brings_order = false;  // an operator had given it that tenant before its checkpoint
 
   [[nodiscard]] bool runs_programs() const { return network.empty() && !is_infra; }
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
                                                 addresses, reloader, is_heir, own_name, chose_tenant,
-                                                is_infra)
+                                                is_infra, brings_order)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 // The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
@@ -45,10 +46,11 @@ std::vector<Enrolment> read_tombstones(const std::filesystem::path& state_folder
 struct Choices {
   bool name = false;
   bool tenant = false;
-  uint64_t incarnation = 0;  // that it had before a checkpoint
-  bool only_joins = false;   // it is not under Nearwire, and so makes no VM
-  std::string alias{};       // a name that it may have asked for
-  bool is_infra = false;     // see Enrolment
+  uint64_t incarnation = 0;   // that it had before a checkpoint
+  bool only_joins = false;    // it is not under Nearwire, and so makes no VM
+  std::string alias{};        // a name that it may have asked for
+  bool is_infra = false;      // see Enrolment
+  bool brings_order = false;  // likewise
 };
 
 // Whether the VM's path still names the network namespace that was enrolled.

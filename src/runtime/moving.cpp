@@ -128,11 +128,15 @@ class Restore {
 
   void enrol(const json& state) const {
     const Bundle bundle(state.at("bundle").get<std::string>());
-    const std::optional<control::VmSpec> vm = bundle.vm(state.at("pid"));
+    std::optional<control::VmSpec> vm = bundle.vm(state.at("pid"));
     const std::string netns = vm ? vm->netns : netns_of(state.at("pid"));
     if (saved_) attempt(call_, [&] { control::note_restore(*saved_, images_of(call_), netns); });
     if (!vm) return;
     control::Choices choices = bundle.choices();
+    if (saved_ && saved_->has_tenant) {
+      vm->tenant = saved_->tenant;
+      choices.tenant = choices.brings_order = true;
+    }
     // A copy with other addresses is another VM.
     if (saved_ && control::without(saved_->addresses, vm->addresses) != saved_->addresses)
       choices.incarnation = saved_->incarnation;

@@ -53,6 +53,9 @@ class Registry {
   void in_one_step(const std::function<void()>& changes);
   // Whether a running VM of the tenant, on any host, has one of the addresses.
   [[nodiscard]] bool has_owner(const control::VmSpec& spec) const;
+  [[nodiscard]] bool has_departed_owner(const control::VmSpec& spec) const {
+    return with_.crashes.has_departed_owner(monitored(spec, 0));
+  }
 
   // registry.cpp
   // `done` is called once nothing is left to seal.

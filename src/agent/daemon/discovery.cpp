@@ -16,6 +16,8 @@ namespace {
 
 using Wait = asio::posix::descriptor_base;
 
+constexpr std::chrono::milliseconds kBetweenLooks{250};
+
 base::Descriptor subscribe_to_addresses() {
   base::Descriptor events(
       base::check(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
@@ -91,11 +93,13 @@ void Discovery::follow(const std::string& name) try {
       is_spoken_for_(name, netns.cookie) || std::ranges::any_of(registry_.members(), [&](const auto& member) {
         return member.first == name || member.second->netns_cookie == netns.cookie;
       });
-  const control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()),
-                             tenant_};
+  control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()), tenant_};
   const bool runs_elsewhere = !is_known && crashed_.contains(netns.cookie) && registry_.has_owner(spec);
   if (!runs_elsewhere) crashed_.erase(netns.cookie);
-  if (!is_known && !runs_elsewhere) registry_.admit(spec, Registry::Entrance::kDiscovered);
+  if (!is_known && !runs_elsewhere) {
+    leave_out_awaited(spec, netns.descriptor.get());
+    registry_.admit(spec, Registry::Entrance::kDiscovered);
+  }
   followed_.emplace(name, Followed{netns.cookie, {mounts_.get_executor(), events.release()}});
   runs_elsewhere ? await_connection(name, std::nullopt) : register_addresses(name);
 } catch (const std::exception& error) {
@@ -116,6 +120,26 @@ void Discovery::expect_next_run(const std::string& name) {
   await_connection(name, std::nullopt);
 }
 
+void Discovery::find_again(uint64_t netns_cookie) {
+  std::erase_if(followed_, [&](const auto& entry) { return entry.second.netns_cookie == netns_cookie; });
+  reconcile();
+}
+
+// A migration's target has the VM's addresses before it has the VM. As a next run it would hide a death on
+// the way.
+bool Discovery::leave_out_awaited(control::VmSpec& spec, int netns) const {
+  const Vm* const vm = discovered(spec.name);
+  if (vm != nullptr && vm->is_away()) return false;
+  std::vector<std::string> kept = spec.addresses;
+  std::erase_if(kept, [&](const std::string& address) {
+    return (vm == nullptr || std::ranges::count(vm->spec.addresses, address) == 0) &&
+           registry_.has_departed_owner({spec.name, "", {address}, spec.tenant});
+  });
+  if (kept == spec.addresses || sockets::counters_of_netns(netns)["TcpCurrEstab"] > 0) return false;
+  spec.addresses = std::move(kept);
+  return true;
+}
+
 void Discovery::await_connection(const std::string& name, std::optional<int64_t> made) try {
   const Netns netns(folder_ / name);
   sockets::Counters of = sockets::counters_of_netns(netns.descriptor.get());
@@ -126,7 +150,7 @@ void Discovery::await_connection(const std::string& name, std::optional<int64_t>
     return follow(name);
   }
   const auto timer = followed_.at(name).next_look =
-      std::make_shared<asio::steady_timer>(mounts_.get_executor(), std::chrono::milliseconds(250));
+      std::make_shared<asio::steady_timer>(mounts_.get_executor(), kBetweenLooks);
   timer->async_wait([this, name, now, same = std::weak_ptr(timer)](std::error_code) {
     if (!same.expired()) await_connection(name, now);
   });
@@ -145,9 +169,22 @@ void Discovery::register_addresses(const std::string& name) {
     const Vm* changed = cancelled ? nullptr : discovered(name);
     if (changed != nullptr) changed->turns->add([this, name] { register_addresses(name); });
   });
+  update_addresses(name);
+}
+
+void Discovery::update_addresses(const std::string& name) {
+  const Vm* vm = discovered(name);
+  if (vm == nullptr) return;
   try {
     control::VmSpec spec = vm->spec;
     spec.addresses = sockets::addresses_of_netns(vm->netns->descriptor.get());
+    if (leave_out_awaited(spec, vm->netns->descriptor.get())) {
+      const auto timer = followed_.at(name).next_look =
+          std::make_shared<asio::steady_timer>(mounts_.get_executor(), kBetweenLooks);
+      timer->async_wait([this, name, same = std::weak_ptr(timer)](std::error_code) {
+        if (!same.expired()) update_addresses(name);
+      });
+    }
     if (spec.addresses != vm->spec.addresses) registry_.admit(spec, Registry::Entrance::kDiscovered);
   } catch (const std::exception& error) {
     log::warning("addresses_not_updated", {{"name", name}, {"error", error.what()}});

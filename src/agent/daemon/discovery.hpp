@@ -25,19 +25,24 @@ class Discovery {
   // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it makes
   // a connection while no other VM has its addresses.
   void expect_next_run(const std::string& name);
+  // After the last container in a namespace has ended, which may have taken a discovered VM's place.
+  void find_again(uint64_t netns_cookie);
 
  private:
   struct Followed {
     uint64_t netns_cookie;
     asio::posix::stream_descriptor address_events;
-    std::shared_ptr<asio::steady_timer> next_look{};  // for its next run
+    std::shared_ptr<asio::steady_timer> next_look{};  // for its next run, or its arrival
   };
 
   void await_mounts();
   void reconcile();
   void follow(const std::string& name);
   void await_connection(const std::string& name, std::optional<int64_t> made);
+  // Takes out the addresses that belong to a VM which may be on its way here. False if there were none.
+  bool leave_out_awaited(control::VmSpec& spec, int netns) const;
   void register_addresses(const std::string& name);
+  void update_addresses(const std::string& name);
   [[nodiscard]] const Vm* discovered(const std::string& name) const;
 
   Registry& registry_;

@@ -390,7 +390,12 @@ void Host::begin(const json& request, const Server::Reply& reply) {
   }
   const std::string command = request.at("command");
   if (obey_for_machine(request, responder(reply))) return;
-  if (checkpoints_.obey(command, request, responder(reply))) return;
+  const Vm* const dumped = command == "checkpoint" ? registry_.named(request.at("name")) : nullptr;
+  const Order* const order = dumped != nullptr ? orders_.with_tenant(dumped->netns_cookie) : nullptr;
+  Respond respond = responder(reply);
+  if (order != nullptr && order->tenant != control::machines_tenant())
+    respond = adding({{"has_tenant", true}, {"tenant", order->tenant}}, respond);
+  if (checkpoints_.obey(command, request, respond)) return;
   if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
   if (command == "reload") return handlers_.reload(responder(reply));
   if (command == "connections") return list_connections(request.at("name"), reply);
@@ -410,7 +415,9 @@ std::optional<std::string> Host::tenant_by_name(const std::string& name, bool ar
   if (grant == nullptr || (other != nullptr && other->is_here() && other->netns &&
                            Netns::reopen(other->spec.netns, other->netns_cookie)))
     return std::nullopt;
-  if (arrives || !grant->has_stopped) return grant->tenant;
+  // One that comes from another host has had its tenant there, whoever has had its name here.
+  if (arrives && (other == nullptr || !other->is_away())) return std::nullopt;
+  if (!grant->has_stopped) return grant->tenant;
   return control::tenant_of_its_own(std::to_string(grant->noted));
 }
 
@@ -482,7 +489,10 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   } else if (earlier != nullptr) {
     enrolments = earlier->enrolments;
   }
-  if (is_automatic && !is_containers) orders_.amend(spec, cookie);
+  if (is_automatic && !is_containers) {
+    spec.name = containers_.name_of(spec.name, cookie);
+    orders_.amend(spec, cookie);
+  }
   if (spec.incarnation == 0 && checkpoints_.is_put_off(cookie))
     spec.incarnation = request.value("restored_as", uint64_t{0});
   // Discovery would register it meanwhile, with another tenant.
@@ -517,6 +527,7 @@ void Host::remove(const json& request) {
                            : request.value("crashed", false)    ? kCrashed
                                                                 : kStopped;
   if (request.value("as_holder", false) && containers_.has_outlived_holder(name)) return;
+  const bool was_ordered = orders_.with_tenant(request.value("container", uint64_t{0})) != nullptr;
   if (!request.contains("container")) {
     containers_.note_removal(name);
     orders_.note_removal(name, exit != kStopped);
@@ -530,7 +541,10 @@ void Host::remove(const json& request) {
   save_own_records();
   const Vm* const vm = registry_.named(name);
   if (vm != nullptr && request.value("container", vm->netns_cookie) != vm->netns_cookie) return;
+  const bool was_visit = vm != nullptr && vm->is_here() && exit == kStopped &&
+                         request.contains("container") && request.value("enrolments", json::array()).empty();
   registry_.remove(name, exit);
+  if (discovery_ && was_visit && !was_ordered) discovery_->find_again(request["container"]);
 }
 
 json Host::obey(const std::string& command, const json& request) {

@@ -66,7 +66,8 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
   // A VM that is no container may have taken its tenant over from discovery.
   const bool had_tenant =
       with_tenant(vm.netns_cookie) != nullptr || (vm.enrolments.empty() && !vm.spec.tenant.empty());
-  if (names_tenant || (had_tenant && vm.enrolments.empty())) note_grant(vm);
+  if (names_tenant || (had_tenant && vm.enrolments.empty() && grant_of(vm.spec.name) != nullptr))
+    note_grant(vm);
   if (vm.netns_cookie == 0) return;  // it has a kernel of its own
   Order order{vm.netns_cookie, vm.spec.netns, vm.spec.name, names_tenant || had_tenant, vm.spec.tenant};
   Names automatic = vm.spec.addresses;
@@ -157,6 +158,11 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
     const bool is_alike = each.given == container.tenant;
     if (id.size() == kRandomIdSize || (!id.empty() && is_alike)) tenants.insert(each.tenant);
     has_namesake |= is_alike && !has_chosen && each.name == container.name;
+  }
+  if (std::ranges::any_of(enrolments, &Enrolment::brings_order)) {
+    if (tenants.empty())
+      put(Grant{container.name, container.tenant, holders_of(enrolments), control::machines_tenant()});
+    tenants.insert(container.tenant);
   }
   const std::string own = control::tenant_of_its_own(std::to_string(netns_cookie));
   const Order* const earlier = with_tenant(netns_cookie);

@@ -234,12 +234,12 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   const WatchedVm& vm = found->second;
   if (identity_.alone) note_heard_alone(peer, heard);
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.
-  if (vm.is_host || !strangers_.covers(peer)) return node_.consult(peer, heard, vm, steady_now());
+  const bool is_covered = !vm.is_host && strangers_.covers(peer);
+  const Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
+  if (!is_covered && (vm.is_host || !strangers_.may_have_succeeded(peer, steady_now()))) return own;
   const Ruling ruling = strangers_.rule(peer.address, vm, steady_now());
   lock.unlock();
-  const bool is_at_stake = ruling.reset_before != kNever || ruling.presumption != Presumption::kNone;
-  return is_at_stake && !is_in_private_subnet(peer.address, identity_.self.endpoint.address) ? ruling
-                                                                                             : Ruling();
+  return choose_ruling(own, ruling, peer.address, identity_.self.endpoint.address, steady_now());
 }
 
 // On the probing thread, which has ended before anything that `commit` uses is gone.
@@ -247,7 +247,8 @@ void CrashMonitor::relay(const std::string& name, std::vector<SocketQuery> queri
   asio::post(loop_, [this, name, queries = std::move(queries)] {
     const std::lock_guard lock(mutex_);
     const auto found = vms_.find(name);
-    node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries), steady_now());
+    const LocalVm* const vm = found == vms_.end() ? nullptr : &found->second;
+    node_.relay(vm, strangers_.addressed(queries, vm != nullptr && vm->departed), steady_now());
     commit();
   });
 }

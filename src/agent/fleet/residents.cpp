@@ -302,6 +302,14 @@ bool CrashMonitor::has_owner(const MonitoredVm& vm) const {
   });
 }
 
+bool CrashMonitor::has_departed_owner(const MonitoredVm& vm) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+    const Directory::Dossier* known = node_.directory().dossier(key);
+    return known != nullptr && known->record.fate == VmFate::kRunning && known->departed;
+  });
+}
+
 // Those of its records that still have it running here.
 std::vector<AddressRecord> CrashMonitor::hosted(const Resident& vm) {
   std::vector<AddressRecord> records;

@@ -18,12 +18,33 @@ const AddressRecord* witnessed_death(const Directory::Dossier& vm) {
   return death != &vm.record && death->since < vm.predecessor_died ? nullptr : death;
 }
 
-}  // namespace
+// Until its host has said that it left none.
+bool may_owe_bytes(const Directory::Dossier& vm, Time now) {
+  using enum SocketQuery::State;
+  const AddressRecord* death = witnessed_death(vm);
+  return death != nullptr && now < death->since + kLongestDrain &&
+         (death != &vm.record || (vm.remains != kNothingRemains && vm.remains != kLinkRemains));
+}
 
+// Such as that of the containers' bridge, where each host has the same addresses.
 bool is_in_private_subnet(const Address& peer, const Address& fleet_address) {
   return std::ranges::any_of(sockets::own_subnets(peer.family()), [&](const sockets::Subnet& subnet) {
     return subnet.contains(peer) && !subnet.contains(fleet_address);
   });
+}
+
+}  // namespace
+
+Ruling choose_ruling(const Ruling& own, Ruling strangers, const Address& peer, const Address& fleet_address,
+                     Time now) {
+  if (strangers.reset_before == kNever && strangers.presumption == Presumption::kNone) return own;
+  strangers.drained_by = own.reset_before;
+  if (!is_in_private_subnet(peer, fleet_address)) return strangers;
+  // The peer is likely to be a neighbour, so only a host's word that it had the very connection counts.
+  if (!strangers.needs_claim || now < own.reset_before + kLongestDrain + kErrorDue) return own;
+  strangers.takes_maybe = false;
+  strangers.presumption = Presumption::kNone;
+  return strangers;
 }
 
 std::set<AddressKey> Strangers::with_aliases(std::set<AddressKey> peers) const {
@@ -45,6 +66,13 @@ bool Strangers::covers(const AddressKey& peer) const {
   return known == nullptr || (known->record.time_to_restore() != Time() && !known->missing_since);
 }
 
+bool Strangers::may_have_succeeded(const AddressKey& peer, Time now) const {
+  if (peer.tenant != own_tenant_ || peer.address.is_link_local()) return false;
+  const Directory::Dossier* known = node_.directory().dossier(peer);
+  return known != nullptr && (known->record.fate == VmFate::kRemoved || known->record.is_seen_death()) &&
+         !known->is_delivering(now);
+}
+
 bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
   if (vm.is_adrift()) return now < vm.missing_since.value_or(vm.learned) + patience_ + kLongestDoubt;
   if (vm.record.fate != VmFate::kRunning) return false;
@@ -64,12 +92,17 @@ Directory::Dossiers Strangers::stand_ins(const Address& peer) const {
 // With no `vacant_since`, a socket has to stay silent for longer than a short partition.
 Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
   Ruling worst;
+  bool may_deliver = false;
+  const AddressKey own{own_tenant_, peer};
+  const Time own_ended = covers(own) ? kNever : node_.directory().find(own)->since;
   for (const Directory::Dossier* known : stand_ins(peer)) {
+    // A mere twin must not hold up the errors for the end of this host's container.
+    if (known->born < own_ended && now < own_ended + kErrorDue) continue;
     // What the container hears is no sign of that VM's life.
     const Ruling ruling = node_.consult(known->record.key, kNever, vm, now);
     const bool can_be_asked = witnessed_death(*known) != nullptr;
     const bool counts = can_be_asked || known->record.key.address == peer;
-    if (counts && ruling.reset_before > worst.reset_before) {
+    if (counts && ruling.reset_before > std::max(worst.reset_before, own_ended)) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
       worst.exited = ruling.exited;
@@ -78,15 +111,17 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
       // In its blackout, a departed container hears no living peer either.
       worst.takes_maybe = known->record.key.address == peer && !vm.departed;
     }
+    if (vm.departed && may_owe_bytes(*known, now)) may_deliver = true;
     if (ruling.presumption > worst.presumption && is_fresh_doubt(*known, now)) {
       worst.presumption = ruling.presumption;
       worst.doubted_from = ruling.doubted_from;
     }
   }
+  if (may_deliver && worst.needs_link) worst.remains = SocketQuery::State::kBytesRemain;
   return worst;
 }
 
-std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries) {
+std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, bool has_departed) {
   std::vector<SocketQuery> all;
   std::map<Address, std::set<Endpoint>> hosts_by_peer;
   for (const SocketQuery& query : queries) {
@@ -99,6 +134,12 @@ std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& qu
     if (is_new) {
       for (const Directory::Dossier* known : stand_ins(peer)) {
         if (const AddressRecord* death = witnessed_death(*known)) hosts.insert(death->host.endpoint);
+        if (has_departed && may_owe_bytes(*known, query.asked)) {
+          all.push_back({.state = SocketQuery::State::kAskedOfRemains,
+                         .tenant = known->record.key.tenant,
+                         .flow = {{}, {known->record.key.address, 0}},
+                         .asked = query.asked});
+        }
         if (known->death && known->record.key.address == peer) hosts.insert(known->death->host.endpoint);
       }
     }

@@ -10,9 +10,10 @@
 
 namespace nearwire::fleet {
 
-// True if the calling thread's namespace has a subnet with `peer` in it that other hosts are not reached by,
-// such as its containers' bridge. Before Linux 6.9 it may wait for a lock of the whole machine's.
-bool is_in_private_subnet(const Address& peer, const Address& fleet_address);
+// Chooses between the ruling of a container's own tenant and that of Strangers. Call it in the host's
+// namespace. Before Linux 6.9 it may wait for a lock of the whole machine's.
+Ruling choose_ruling(const Ruling& own, Ruling strangers, const Address& peer, const Address& fleet_address,
+                     Time now);
 
 class Strangers {
  public:
@@ -23,9 +24,11 @@ class Strangers {
   [[nodiscard]] std::set<AddressKey> with_aliases(std::set<AddressKey> peers) const;
   // False if the peer is of another tenant, or its own tenant has a word on it.
   [[nodiscard]] bool covers(const AddressKey& peer) const;
+  // True if that word is only of an end, so that the address may be in use on another host by now.
+  [[nodiscard]] bool may_have_succeeded(const AddressKey& peer, Time now) const;
   Ruling rule(const Address& peer, const LocalVm& vm, Time now);
   // Has each question about a dead VM go to every host that may have had it.
-  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries);
+  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries, bool has_departed);
 
  private:
   [[nodiscard]] Directory::Dossiers stand_ins(const Address& peer) const;

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container with the default tenant gets no error when its peer on another host crashes, if its own host has an address in the peer's subnet and the fleet uses another.
-# Harm: delay
-# Rank: 28
+# Status: fixed
 """The fleet has one subnet and the VMs another, in which the client's host has an address too. The server crashes.
 
 Control: the host has no such address.

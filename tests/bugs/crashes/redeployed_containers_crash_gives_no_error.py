@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Under the default tenant, a container gets no error when its peer on another host crashes, if a container on its own host has had that address before.
-# Harm: delay
-# Rank: 25
+# Status: fixed
 """`db` ends on one host, and is started on another with the same address. docs/runtimes.md: a container with the
 default tenant "gets an error when its peer on another host of the fleet dies, 1.2 s later". Each host gives its
 containers a tenant of its own, as here.

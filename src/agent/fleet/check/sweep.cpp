@@ -81,7 +81,10 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     if (scope.everything || scope.peers.contains(socket.peer)) by_peer[socket.peer].push_back(&socket);
   }
   const bool is_querying = scope.everything && querying_ <= now;
-  if (is_querying) querying_ = kForever;
+  if (is_querying) {
+    querying_ = kForever;
+    unqueried_.clear();
+  }
   if (scope.everything) {
     full_sweep_ = kForever;
     std::erase_if(samples_, [&](const auto& entry) { return !by_peer.contains(entry.first); });
@@ -112,6 +115,9 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
         open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
       }
       Hearing hearing{listing, sockets, open.heard, consult(peer, open.heard), open, now};
+      if (is_querying && !hearing.ruling.has_agent) unqueried_[peer] = open.query_before;
+      if (hearing.ruling.has_agent && unqueried_.contains(peer))
+        open.query_before = unqueried_.extract(peer).mapped();
       if (hear(peer, sockets, hearing, orders)) to_ask.emplace_back(sockets);
     }
     open.planned = open.due;
@@ -272,9 +278,10 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
   }
   std::erase_if(sockets, [&](const ListedSocket* each) {
     const Queries::Finding finding = queries.finding(each->cookie);
-    // A departed VM may be in its blackout, while the kernel that it has heard since the death still
-    // delivers.
-    if (ruling.needs_link && !hearing.predates_death(*each)) return true;
+    // A departed VM may be in its blackout, while the dead VM's kernel still delivers.
+    if (ruling.needs_link && (ruling.owes_bytes() || !hearing.predates_death(*each))) return true;
+    // No other host speaks for an earlier owner that has died on this one.
+    if (each->heard && *each->heard + hearing.listing.lag < ruling.drained_by) return false;
     const bool may_be_dead = finding.may_be_dead || queries.is_ignored(each->cookie);
     return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
   });

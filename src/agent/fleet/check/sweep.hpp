@@ -194,6 +194,8 @@ class SweepPlanner {
 
   std::map<Address, OpenCase> cases_;
   std::map<Address, PartitionSample> samples_;
+  // The peers that had no known agent at the last query, which is made up for when the fleet tells of them.
+  std::map<Address, Time> unqueried_;
   Time full_sweep_ = kForever;  // when one is due
   Time querying_ = kForever;    // the same, for one that queries every silent socket
 };

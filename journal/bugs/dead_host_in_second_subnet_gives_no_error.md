@@ -1,0 +1,11 @@
+# A dead host in the second subnet gives no error
+
+**Found by.** A model, by reading its own fix.
+
+**How it showed.** It is what remains of [a wider bug](peer_in_hosts_second_subnet_gives_no_error.md), when the peer's whole host dies.
+
+**Cause.** A silent host names no connections. To ask all those to its VMs' addresses would reset those to a paused neighbour on the containers' bridge.
+
+**Fix.** It is open, and none has been tried.
+
+**Test.** `tests/bugs/crashes/dead_host_in_second_subnet_gives_no_error.py`
