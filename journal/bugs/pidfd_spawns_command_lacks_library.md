@@ -6,6 +6,7 @@
 
 **Cause.** Those functions of glibc 2.39 execute by a call inside libc, which was not redirected yet.
 
-**Fix.** They are triggers, as `posix_spawn` is. With an older libc, a weak reference now finds the trigger, which returns `ENOSYS`. glibc gives that answer on an old kernel.
+**Fix.** If libc has them, and the program or a library that it starts with imports one, the redirection begins at once. A library that is loaded later is missed.
+We first exported them as triggers. A weak reference then found them with an older libc too, and its program could start no command.
 
 **Test.** `tests/bugs/loader/pidfd_spawns_command_lacks_library.sh`. Debian 12 has glibc 2.36, so a small library stands in for the two functions. The real ones have not been run.

@@ -34,8 +34,7 @@ def exported(library):
 def test_exports_only_triggers():
     names = exported(LIBRARY)
     assert {"socket", "pthread_create", "execve"} <= names and not {"close", "poll", "sigaction"} & names
-    in_newer_libc = {"pidfd_spawn", "pidfd_spawnp"}
-    assert names - exported(LIBC) - in_newer_libc == {"__asan_default_options", "__gmon_start__"}
+    assert names - exported(LIBC) == {"__asan_default_options", "__gmon_start__"}
 
 
 def test_needs_no_library():

@@ -213,6 +213,14 @@ void correct_own_name() {
   if (list->r_brk != 0) guest::pointer<void()>(guest::word(list->r_brk))();
 }
 
+NEARWIRE_HIDDEN newer_spawn{"pidfd_spawn"};
+
+// glibc 2.39's pidfd_spawn and pidfd_spawnp are no triggers, since a weak reference would find those in any
+// libc.
+bool may_spawn_unseen() {
+  return newer_spawn.address != nullptr && is_imported(newer_spawn);
+}
+
 void start_with(char** environment) {
   // A trigger may come before there is an environment.
   if (!has_taken_library) {
@@ -231,7 +239,7 @@ void start_with(char** environment) {
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
   guest::start(environment);
-  if (&zend_jit_status != nullptr) catch_all_calls();
+  if (&zend_jit_status != nullptr || may_spawn_unseen()) catch_all_calls();
 }
 
 // glibc has not set `environ` yet, and musl gives a constructor no arguments.

@@ -39,11 +39,17 @@ class Symbols {
     return nullptr;
   }
 
+  [[nodiscard]] bool mentions(std::string_view name) const {
+    const char* const end = names_ + size_of_names_;
+    return names_ != nullptr && std::search(names_, end, name.begin(), name.end()) != end;
+  }
+
  private:
   void find_tables(const Elf64_Dyn* entry) {
     for (; entry->d_tag != DT_NULL; ++entry) {
       if (entry->d_tag == DT_SYMTAB) symbols_ = at<Elf64_Sym>(entry->d_un.d_ptr);
       if (entry->d_tag == DT_STRTAB) names_ = at<char>(entry->d_un.d_ptr);
+      if (entry->d_tag == DT_STRSZ) size_of_names_ = entry->d_un.d_val;
       if (entry->d_tag == DT_VERSYM) versions_ = at<uint16_t>(entry->d_un.d_ptr);
       if (entry->d_tag == DT_GNU_HASH) gnu_table_ = at<uint32_t>(entry->d_un.d_ptr);
       if (entry->d_tag == DT_HASH) old_table_ = at<uint32_t>(entry->d_un.d_ptr);
@@ -75,6 +81,7 @@ class Symbols {
   uintptr_t base_;
   const Elf64_Sym* symbols_ = nullptr;
   const char* names_ = nullptr;
+  size_t size_of_names_ = 0;
   const uint16_t* versions_ = nullptr;
   const uint32_t* gnu_table_ = nullptr;
   const uint32_t* old_table_ = nullptr;
@@ -126,6 +133,16 @@ bool holds(const dl_phdr_info& object, uintptr_t address) {
 
 bool is_this_library(const dl_phdr_info& object) {
   return holds(object, reinterpret_cast<uintptr_t>(&is_this_library));
+}
+
+bool is_imported(const Hidden& function) {
+  bool is_found = false;
+  for_each_object([&](const dl_phdr_info& object) {
+    const Symbols symbols(object);
+    is_found = symbols.find(function) == nullptr && symbols.mentions(function.name);
+    return !is_found;
+  });
+  return is_found;
 }
 
 void* Hidden::get() {

@@ -70,6 +70,9 @@ struct Hidden {
   void* get();
 };
 
+// Whether an object that lacks the function has its name, or a longer one, among its symbols.
+bool is_imported(const Hidden& function);
+
 // Looks up every Hidden in the section below. Looking takes the dynamic linker's lock, which is not safe in a
 // signal handler or in the child of a process with threads.
 void find_hidden_functions();

@@ -131,18 +131,6 @@ void* watch_shell(const long* /*arguments*/) {
   return must_route_programs() ? reinterpret_cast<void*>(unseen) : nullptr;
 }
 
-int refuse_spawn() {
-  return ENOSYS;
-}
-
-// Before glibc 2.39 a weak reference finds only the trigger. It gets the answer that an old kernel brings.
-template <Hidden& hidden, bool kByName>
-void* watch_pidfd_spawn(const long* arguments) {
-  const void* function = hidden.get();
-  return function != hidden.address ? reinterpret_cast<void*>(refuse_spawn)
-                                    : watch_spawn<hidden, kByName>(arguments);
-}
-
 bool note_vfork(const long* /*arguments*/) {
   vfork_parent = sys(SYS_getpid);
   return false;
@@ -204,8 +192,6 @@ NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
 // Programs that libc executes by calls of its own.
 NEARWIRE_TRIGGER(posix_spawn, spawns_with_library, watch_spawn<hidden_posix_spawn, false>);
 NEARWIRE_TRIGGER(posix_spawnp, spawns_with_library, watch_spawn<hidden_posix_spawnp, true>);
-NEARWIRE_TRIGGER(pidfd_spawn, spawns_with_library, watch_pidfd_spawn<hidden_pidfd_spawn, false>);
-NEARWIRE_TRIGGER(pidfd_spawnp, spawns_with_library, watch_pidfd_spawn<hidden_pidfd_spawnp, true>);
 NEARWIRE_TRIGGER(system, always, watch_shell<hidden_system>);
 NEARWIRE_TRIGGER(popen, always, watch_shell<hidden_popen>);
 NEARWIRE_TRIGGER(wordexp, always, watch_shell<hidden_wordexp>);

@@ -3,7 +3,7 @@
 #
 # A program with no thread or socket runs a command by `pidfd_spawn` or `pidfd_spawnp`. The command must have the library.
 # They came with glibc 2.39, so a small library stands in for them. As glibc's do, they spawn by a call inside libc.
-# Where no library has them, a weak reference must find none, or one that answers ENOSYS.
+# Where no library has them, a weak reference must find none.
 #
 # `control` makes a socket first.
 # shellcheck source=tests/support/rig/lab.sh
@@ -31,7 +31,7 @@ int main(void) {
   if (CONTROL) socket(AF_INET, SOCK_STREAM, 0);
   int error = SPAWN ? SPAWN(&child, "/bin/grep", NULL, NULL, words, environ) : ENOSYS;
   wait(0);
-  puts(error == 0 ? "started" : error == ENOSYS ? "missing" : "failed");
+  puts(error == 0 ? "started" : !SPAWN ? "missing" : "failed");
 }
 END
 gcc -w -shared -fPIC newer.c -o libnewer.so || exit 2
