@@ -282,7 +282,7 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience, Need 
   {
     const Locked locked(process_lock);
     had_room = (poll_now(socket.descriptor, POLLOUT) & POLLOUT) != 0;
-    socket.out.kernel_has_room.store(had_room);
+    socket.had_room.store(had_room);
     begin_handing_back(socket);
   }
   const Outcome outcome = rebuild(socket, patience, need);

@@ -54,7 +54,7 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   // The kernel's socket looks closed for part of that time, and then empty. Otherwise it may have spent an
   // edge on its room.
   if (socket.is(State::kHandingBack) && (held_error(socket) != 0 || !socket.saved_are_gone.load())) {
-    const bool has_room = (from_kernel & kAlwaysReported) == 0 && socket.out.kernel_has_room.load();
+    const bool has_room = (from_kernel & kAlwaysReported) == 0 && socket.had_room.load();
     return (kReadable | (has_room ? from_kernel & kWritable : 0)) & wanted;
   }
   const bool is_buffered = has_buffered(socket);

@@ -188,6 +188,7 @@ struct alignas(64) Socket : File {
   Holders holders;
   SocketIdentity identity;
   sockaddr_in6 own_name;
+  Atomic<bool> had_room;   // when its hand-back began
   bool is_surely_guarded;  // see guard.hpp. Under process_lock
   Atomic<uint64_t> guard;  // not 0 while the kernel's hook guards it. The hook reads it here
 
