@@ -8,7 +8,7 @@ descriptor of the file stayed open.
 **Cause.** The `sendfile` goes on with a private copy of the descriptor. Closing that would drop the program's new lock, so
 the guest leaves it open.
 
-**Still open.** No fix was built. A later sweep could close the copy once the file has no lock. But its look and its close
-are two steps, and a lock that is granted between them would be dropped with no sign, which is worse than the leak.
+**Fix.** The guest closes the copy just before the program closes the descriptor by which it locked the file, which drops the lock anyway. It keeps track of 32 such copies.
+A sweep for files with no lock was ruled out, since a lock that was granted between its look and its close would be dropped with no sign.
 
 **Test.** `tests/bugs/descriptors/sendfile_beside_file_lock_leaks_descriptors.py`.

@@ -167,7 +167,7 @@ long epoll_control(const Call& call) {
 long file_control(const Call& call) {
   const int command = static_cast<int>(call.arg[1]);
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return attentively<duplicate>(call);
-  if (command == F_SETLK || command == F_SETLKW) OtherFile::note_lock();
+  if (command == F_SETLK || command == F_SETLKW) OtherFile::note_lock(static_cast<int>(call.arg[0]));
   if (is_lock_command(command)) return on_socket<lock_below_marks>(call);
   if (command == F_SETFL) return on_socket<set_socket_flags>(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;

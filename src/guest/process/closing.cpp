@@ -95,7 +95,8 @@ void await_acceptors(int descriptor) {
 bool could_mislead_other_threads(int descriptor) {
   const Socket* socket = socket_at(descriptor);
   return *channel::single_threaded == 0 && socket != nullptr &&
-         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->doubt.load() != 0);
+         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->doubt.load() != 0 ||
+          socket->holders.has_relatives());
 }
 
 bool may_hold_up_others(int descriptor) {
@@ -228,6 +229,7 @@ long close_descriptor(const Call& call) {
     await_acceptors(descriptor);
     hand_back_for_vfork_children(descriptor);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
+    OtherFile::close_copies_of(descriptor);
     const bool is_urgent = could_mislead_other_threads(descriptor);
     const OnExit closed([descriptor] { end_closing(descriptor); });
     remaining = unfollow_for_close(descriptor);

@@ -22,13 +22,15 @@ class OtherFile {
 
   // Before the program closes a descriptor, with no lock held. Waits for any step that has read its number.
   static void give_back_number(int descriptor);
-  // Before the program locks a file.
-  static void note_lock() { locks_.fetch_add(1); }
+  // Before the program locks a file. If that may keep a copy open, the descriptor's close comes to the guest.
+  static void note_lock(int descriptor);
 
   // These need process_lock.
 
   // False if a step outlasts the patience.
   static bool try_to_give_back_number(int descriptor, int64_t patience);
+  // Just before a close, which will drop the locks that kept copies of that file open.
+  static void close_copies_of(int descriptor);
   // In the child of a fork.
   static void forget_all();
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a program closes a file under another thread's `sendfile`, opens it again and locks it before that call returns, one descriptor of the file stays open for good.
-# Harm: results
-# Rank: 85
+# Status: fixed
 """A file is closed under another thread's sendfile, opened again and locked. A descriptor of it is never closed.
 
 The control takes no lock.
