@@ -141,4 +141,6 @@ def test_nothing_needs_a_runtime(part):
 def test_vector_registers_are_used_only_where_they_are_saved(part):
     functions = output_of("objdump", "-dC", "--no-show-raw-insn", part).split("\n\n")
     users = [text.split("\n")[0] for text in functions if re.search(r"%[xyz]?mm|%st", text)]
-    assert users and not [name for name in users if not re.search(r"front::Sites::|nearwire_\w*copy", name)]
+    # The kernel saves them for a signal's handler.
+    savers = r"front::Sites::|nearwire_\w*copy|nearwire_(enter|leave)_handler"
+    assert users and not [name for name in users if not re.search(savers, name)]

@@ -68,7 +68,7 @@ template <typename Visit>
 
 // Calls `visit(address, is_branch)` for each that the code names, or that the file stores.
 template <typename Visit>
-void for_each_named_address(Code code, const FileImage& file, Visit visit) {
+[[gnu::always_inline]] inline void for_each_named_address(Code code, const FileImage& file, Visit visit) {
   const uint64_t base = file.address_of(code.data());
   for_each_relative_address(code, [&](uint8_t opcode, uint32_t, uint64_t, uint64_t target) {
     visit(base + target, opcode != 0x8d);

@@ -19,6 +19,7 @@ using Flow = Instruction::Flow;
 constexpr int kResumeLength = 5;
 constexpr int kKeyCheckLength = 9;
 constexpr int kLongBranchLength = 6;
+constexpr uint8_t kFiller = 0xcc;          // where nothing is to land
 constexpr uintptr_t kLowest = 64UL << 10;  // of the addresses that may be mapped
 
 // `hlt`, and other instructions that only the kernel may run. Each gives SIGSEGV by its first byte. As the
@@ -305,7 +306,7 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
     const auto& address = arena.entries[static_cast<size_t>(entry)];
     if (const auto* target = reinterpret_cast<const void*>(address); is_near(target, place->code)) {
       assembler.relative({0xe9}, target);
-      assembler.bytes({kTraps[0]});
+      assembler.bytes({kFiller});
     } else {
       assembler.relative({0xff, 0x25}, &address);
     }
@@ -348,10 +349,11 @@ bool has_long_instruction_at_end_of_jump(const Stub& stub) {
 // Returns its size. The rest of the room traps, in case a jump that could not be seen lands there.
 size_t assemble_room(const Stub& stub, const uint8_t* target, uint8_t* into) {
   const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
-  std::fill_n(into, size, kTraps[0]);
+  std::fill_n(into, size, keeps_call(stub) ? kFiller : kTraps[0]);
   if (Assembler room(into, stub.site); stub.to_jump == 0) {
     room.relative({0xe9}, target);
-    if (size > kJumpLength && has_long_instruction_at_end_of_jump(stub)) into[kJumpLength] = kLongTrap[1];
+    if (size > kJumpLength && !keeps_call(stub) && has_long_instruction_at_end_of_jump(stub))
+      into[kJumpLength] = kLongTrap[1];
   } else {
     room.bytes({0xeb, static_cast<uint8_t>(stub.to_jump - kShortJumpLength)});
   }

@@ -118,7 +118,8 @@ bool is_surely_closed_unseen(const Socket& socket) {
 
 void reset_for_unseen_copies(Socket& socket) {
   static constexpr sockaddr kNobody{AF_UNSPEC, {}};
-  if (!is_lent(socket) && !socket.holders.may_be_shared() && !socket.has(Fact::kMayBeOnLoan) &&
+  if (!is_lent(socket) && !socket.holders.may_be_shared() &&
+      !socket.holders.may_have_outsider(socket.descriptor) && !socket.has(Fact::kMayBeOnLoan) &&
       cookie_of(socket.descriptor) == socket.identity.cookie)
     sys(SYS_connect, socket.descriptor, &kNobody, sizeof kNobody);
 }

@@ -177,6 +177,10 @@ symbol  nearwire_enter_handler
         .cfi_startproc
         movq    xmm15, [rip + nearwire_handlers_mark]
         jmp     nearwire_on_signal
+// Before the program's own handler begins.
+symbol  nearwire_leave_handler
+        pxor    xmm15, xmm15
+        ret
         .cfi_endproc
         .pushsection .rodata
         .p2align 3

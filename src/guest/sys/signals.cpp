@@ -24,6 +24,7 @@ struct Refusal {
 extern "C" {
 void nearwire_signal_return();
 [[gnu::visibility("hidden")]] void nearwire_enter_handler();
+[[gnu::visibility("hidden")]] void nearwire_leave_handler();
 [[gnu::visibility("hidden")]] extern const uint64_t nearwire_handlers_mark;
 [[gnu::visibility("hidden")]] extern const char nearwire_copy_failed[], nearwire_vector_copy_failed[];
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
@@ -357,7 +358,7 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   if (word(&context) - thread.alternate_stack < thread.alternate_size)
     thread.short_path_stack = thread.spare_stack;
   if (front::is_delivering(context)) end_holding(thread, signal, context);
-  asm volatile("pxor %%xmm15, %%xmm15" ::: "memory");
+  nearwire_leave_handler();
   front::run_handler(handler, signal, info, context);
 }
 
