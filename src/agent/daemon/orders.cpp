@@ -19,11 +19,21 @@ Names holders_of(const Orders::Enrolments& enrolments) {
   return holders;
 }
 
-// A runtime's holder is ROOT:ID, and the plugin's is ID/INTERFACE.
+bool is_random(const std::string& id) {
+  constexpr size_t kRandomIdSize = 64;
+  return id.size() == kRandomIdSize && id.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+// A runtime's holder is ROOT:ID, and the plugin's is ID/INTERFACE. An id that is not random means something
+// only under its root.
 Names ids_of(Names holders) {
   for (std::string& holder : holders) {
     const size_t colon = holder.rfind(':');
-    holder = colon != std::string::npos ? holder.substr(colon + 1) : holder.substr(0, holder.rfind('/'));
+    if (colon == std::string::npos) {
+      holder = holder.substr(0, holder.rfind('/'));
+    } else if (is_random(holder.substr(colon + 1))) {
+      holder = holder.substr(colon + 1);
+    }
   }
   return holders;
 }
@@ -148,7 +158,6 @@ bool Orders::is_removed(uint64_t netns_cookie) const {
 // Only an engine's random id is never used again. A container that merely has the name of an earlier one may
 // have been made anew in its place, or be another.
 void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments) {
-  constexpr size_t kRandomIdSize = 64;
   const bool has_chosen = std::ranges::any_of(enrolments, &Enrolment::chose_tenant);
   std::set<std::string> tenants;
   bool has_namesake = false;
@@ -156,7 +165,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
     const bool is_alike = each.given == container.tenant;
-    if (id.size() == kRandomIdSize || (!id.empty() && is_alike)) tenants.insert(each.tenant);
+    if (is_random(id) || (!id.empty() && is_alike)) tenants.insert(each.tenant);
     has_namesake |= is_alike && !has_chosen && each.name == container.name;
   }
   if (std::ranges::any_of(enrolments, &Enrolment::brings_order)) {
