@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A container with the default tenant has departed, and still runs. Its peer crashes, and the error waits for `vm arrive`.
 
 `control`: it has not departed.
@@ -7,7 +8,7 @@
 
 import time
 
-from rig.hosts import CONTROL, OWN, Host, Vm, need, run, told
+from rig.hosts import CONTROL, OWN, Host, Vm, in_time, need, run, told
 
 
 def case():
@@ -20,8 +21,8 @@ def case():
         one.nw("vm depart client")
     crashed = server.crash()
     end = client("outcome('c', 30)")
-    print("expected: ECONNRESET, with no arrival; came:", told(end, crashed))
-    return bool(end) and end[0] == "ECONNRESET"
+    print("expected: ECONNRESET within 2 s, with no arrival; came:", told(end, crashed))
+    return in_time(end, crashed)
 
 
 run(case)
