@@ -8,7 +8,7 @@
 
 **Fix.** While the machine has any socket map, up to 60,000 unread bytes come as one made-up segment, which no program for sends sees. The connection is reset once the map is noticed, as before.
 
-**Cost.** On such a machine, a VM whose firewall drops the segment waits 250 ms before the agent falls back on `send`.
+**Cost.** On such a machine, a VM whose firewall drops the segment waits 20 ms before the agent falls back on `send`.
 
 [Larger refills](late_map_misdirects_large_hand_back.md) are still open.
 

@@ -24,6 +24,7 @@ constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
 constexpr int kSegmentMilliseconds = 250;
 constexpr int kHopelessSegmentMilliseconds = 5;
+constexpr int kPayloadMilliseconds = 20;
 constexpr int kStandInMilliseconds = 3000;
 
 // TCP option kinds.
@@ -80,6 +81,9 @@ class SegmentLost : public std::runtime_error {
   SegmentLost() : runtime_error("the VM dropped a segment sent over its loopback interface") {}
 };
 
+// That says nothing of a segment with no bytes, which fits any loopback interface.
+class BytesLost : public SegmentLost {};
+
 // The namespaces that have lately lost such a segment. A long wait for each would hold up their other
 // hand-backs.
 class LossyNamespaces {
@@ -119,6 +123,7 @@ class SegmentTaken : public std::runtime_error {
 // How the events are restored that repair mode cannot set: a FIN, an acknowledgement, a reset, an urgent
 // byte.
 enum class Events {
+  kWithBytes,   // as the next, and the unread bytes may come by a segment too
   kBySegments,  // exactly, by made-up segments from the peer
   // By calls that come close. Reading is shut down in place of a FIN, the real peer acknowledges this end's
   // FIN again, and an abort stands for a reset. Nothing stands for an urgent byte.
@@ -131,7 +136,8 @@ class Builder {
       : socket_(socket),
         image_(image),
         flow_(flow_to_rebuild(image.flow, image.closed)),
-        by_segments_(events == Events::kBySegments),
+        by_segments_(events != Events::kByCalls),
+        with_bytes_(events == Events::kWithBytes),
         received_end_(image.received_end + (image.fin_received && !by_segments_ ? 1 : 0)) {}
 
   void build(const std::function<void()>& leave_maps) {
@@ -246,7 +252,7 @@ class Builder {
   // A map can take the socket at any moment, and its program could give a `write` to the peer. But crash
   // detection would take a second segment with bytes for a sign of the peer's life.
   [[nodiscard]] bool needs_segment(std::string_view bytes) const {
-    return by_segments_ && !image_.urgent && !bytes.empty() && bytes.size() <= kLargestPayload &&
+    return with_bytes_ && !image_.urgent && !bytes.empty() && bytes.size() <= kLargestPayload &&
            machine_may_have_socket_map();
   }
 
@@ -327,12 +333,13 @@ class Builder {
       deliver_from_peer(flow_.reversed(), segment, get_option(socket_, SOL_SOCKET, SO_BINDTOIFINDEX),
                         payload);
     } catch (const std::system_error&) {
-      throw SegmentLost();
+      payload.empty() ? throw SegmentLost() : throw BytesLost();
     }
     const int most_ms =
         !image_.urgent && LossyNamespaces::has(socket_) ? kHopelessSegmentMilliseconds : kSegmentMilliseconds;
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
-      if (waited_ms == most_ms) throw SegmentLost();
+      if (payload.empty() && waited_ms == most_ms) throw SegmentLost();
+      if (!payload.empty() && waited_ms == kPayloadMilliseconds) throw BytesLost();
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
@@ -350,16 +357,19 @@ class Builder {
   const Image& image_;
   Flow flow_;
   bool by_segments_;
+  bool with_bytes_;
   uint32_t received_end_;  // a FIN that is not restored has still taken its sequence number
 };
 
 void build(int socket, const Image& image, const std::function<void()>& leave_maps) {
   constexpr int kMostTries = 8;
   const base::Descriptor port = reserve_port(socket, image);
-  Events events = Events::kBySegments;
+  Events events = Events::kWithBytes;
   for (int tries = 1;; ++tries) {
     try {
       return Builder(socket, image, events).build(leave_maps);
+    } catch (const BytesLost&) {
+      events = Events::kBySegments;
     } catch (const SegmentLost&) {
       if (image.urgent) throw;
       LossyNamespaces::add(socket);
