@@ -6,7 +6,7 @@
 
 **Cause.** The reply by ring always beat the acknowledgement of its request, so each next request found TCP in use.
 
-**Fix.** The fourth such write in a row waits up to 4 ms for the acknowledgement. So do the eighth, the sixteenth and so on, which is six in 256 at most.
+**Fix.** The fourth such blocking write in a row waits up to 4 ms for the acknowledgement. So do the eighth, the sixteenth and so on, which is six in 256 at most.
 The first does not wait, since a rewriter's late bytes would then arrive too soon for the writer to see that they were late.
 
 **Test.** `tests/bugs/networks/late_acknowledgement_keeps_requests_on_tcp.py`

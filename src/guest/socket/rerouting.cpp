@@ -119,12 +119,12 @@ bool confirm_taken(Socket& socket) {
   return tcp.is_confirmed = !is_in_map(socket.descriptor) || give_up_rings(socket);
 }
 
-bool confirm_sent(Socket& socket) {
+bool confirm_sent(Socket& socket, bool may_sleep) {
   TcpCount& tcp = socket.out.tcp;
   if (tcp.is_confirmed) return true;
   if (TcpLead& lead = socket.flow.writing_lead; !lead.is_reached(tcp.bytes))
     return lead.note_write(tcp.bytes), false;
-  await_acknowledgement_now_and_then(socket);
+  if (may_sleep) await_acknowledgement_now_and_then(socket);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);

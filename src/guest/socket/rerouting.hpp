@@ -23,8 +23,8 @@ uint32_t waiting_in_kernel(int descriptor);
 
 // With the turn of that direction, a slot, a known count and no call in the kernel. Each makes system calls
 // only if the count has moved since it last said yes.
-bool confirm_taken(Socket& socket);  // the program has read all that has arrived, and no more
-bool confirm_sent(Socket& socket);   // the peer has acknowledged what the program wrote, and no more
+bool confirm_taken(Socket& socket);                 // the program has read all that has arrived, and no more
+bool confirm_sent(Socket& socket, bool may_sleep);  // just what the program wrote has been acknowledged
 
 // With the receiving turn, before collected ring bytes are read. False if the kernel has bytes that nobody
 // announced, whose place in the stream is unknown. The connection must then fail.

@@ -96,7 +96,7 @@ class Transmission {
     slot_ = socket_.slot.load();
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
-    if (socket_.out.ring.open(socket_.out.tcp.bytes) && confirm_sent(socket_)) fill_ring();
+    if (socket_.out.ring.open(socket_.out.tcp.bytes) && confirm_sent(socket_, may_block())) fill_ring();
     if (transfer_.left() == 0) return Next::kReturn;
     if (std::exchange(gives_way_, false)) return Next::kGiveWay;
     if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
