@@ -8,6 +8,6 @@
 
 **Fix.** The agent puts off the registration of a namespace that has an awaited address and no container yet. The first container's runtime then says whether it is a restore.
 
-**What is left.** With discovery on, or if the agent reloads just then, the namespace is registered at once, as before.
+**What is left.** With discovery on, the namespace is registered at once, as before.
 
 **Test.** `tests/bugs/migration/restore_with_plugin_misses_peers_crash.py`

@@ -42,6 +42,10 @@ bool may_run_programs(const std::vector<control::Enrolment>& enrolments) {
   return enrolments.empty() || std::ranges::any_of(enrolments, &control::Enrolment::runs_programs);
 }
 
+bool is_pod(const std::vector<control::Enrolment>& enrolments) {
+  return std::ranges::any_of(enrolments, &control::Enrolment::is_infra);
+}
+
 bool runs_on(const Vm& vm) {
   return may_run_programs(vm.enrolments) && !control::is_runtime_at_work(vm.netns_cookie);
 }
@@ -114,21 +118,43 @@ bool Checkpoints::put_off(const control::VmSpec& vm, uint64_t netns_cookie,
                           const std::vector<control::Enrolment>& enrolments) {
   if (may_run_programs(enrolments) || registry_.in_namespace(netns_cookie) != nullptr)
     return put_off_.erase(netns_cookie), false;
-  // Each host has a default tenant of its own.
-  const bool is_awaited = std::ranges::any_of(crashes_.awaited(), [&](const fleet::AddressRecord& each) {
+  if (put_off_.contains(netns_cookie) ? !is_put_off(netns_cookie) : !has_awaited_address(vm)) return false;
+  const bool becomes_pod = is_pod(enrolments) && !is_pod(put_off_in(netns_cookie));
+  if (put_off_.insert_or_assign(netns_cookie, enrolments).second)
+    after(loop_, kEarlyFenceLasts, [=, this] { stop_putting_off(netns_cookie); });
+  if (becomes_pod) fence({{"netns", vm.netns}, {"addresses", vm.addresses}}, [](const auto&) {});
+  return true;
+}
+
+void Checkpoints::put_off_filed(const std::vector<control::Enrolment>& all) {
+  if (crashes_.awaited().empty()) return;
+  std::map<uint64_t, std::vector<control::Enrolment>> by_namespace;
+  for (const control::Enrolment& each : all) {
+    if (!put_off_.contains(each.netns_cookie) && control::is_alive(each))
+      by_namespace[each.netns_cookie].push_back(each);
+  }
+  for (const auto& [cookie, enrolments] : by_namespace) put_off(enrolments[0].vm, cookie, enrolments);
+}
+
+std::vector<control::Enrolment> Checkpoints::put_off_in(uint64_t netns_cookie) const {
+  return put_off_.contains(netns_cookie) ? put_off_.at(netns_cookie) : std::vector<control::Enrolment>();
+}
+
+// Each host has a default tenant of its own.
+bool Checkpoints::has_awaited_address(const control::VmSpec& vm) const {
+  return std::ranges::any_of(crashes_.awaited(), [&](const fleet::AddressRecord& each) {
     return std::ranges::count(vm.addresses, each.key.address.text()) > 0 &&
            (each.key.tenant == fleet::hash_of(vm.tenant) || vm.tenant == control::machines_tenant());
   });
-  if (is_awaited && put_off_.insert(netns_cookie).second)
-    after(loop_, kEarlyFenceLasts, [=, this] { stop_putting_off(netns_cookie); });
-  return is_put_off(netns_cookie);
 }
 
 void Checkpoints::stop_putting_off(uint64_t netns_cookie) {
-  if (!is_put_off(netns_cookie)) return;
-  if (control::is_runtime_at_work(netns_cookie))
+  const std::vector<control::Enrolment> waiting = put_off_in(netns_cookie);
+  if (waiting.empty()) return;
+  if (control::is_runtime_at_work(netns_cookie) || (is_pod(waiting) && has_awaited_address(waiting[0].vm)))
     return after(loop_, 1s, [=, this] { stop_putting_off(netns_cookie); });
-  put_off_.erase(netns_cookie);
+  put_off_.at(netns_cookie).clear();
+  after(loop_, kEarlyFenceLasts, [=, this] { put_off_.erase(netns_cookie); });
   find_vms_();
 }
 

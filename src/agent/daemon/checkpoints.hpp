@@ -31,10 +31,14 @@ class Checkpoints {
   bool obey(const std::string& command, const nlohmann::json& request, const Respond& respond);
   // The CNI plugin or a pod's infra container registers a namespace before anything can tell whether a
   // restore follows. If it has an awaited VM's address, that is put off until its first container starts or
-  // is restored. `find_vms` is called if no runtime has said so in a minute.
+  // is restored. `find_vms` is called if no runtime has said so in a minute. A pod waits for as long as the
+  // VM is awaited.
   bool put_off(const control::VmSpec& vm, uint64_t netns_cookie,
                const std::vector<control::Enrolment>& enrolments);
-  [[nodiscard]] bool is_put_off(uint64_t netns_cookie) const { return put_off_.contains(netns_cookie); }
+  [[nodiscard]] bool is_put_off(uint64_t netns_cookie) const { return !put_off_in(netns_cookie).empty(); }
+  [[nodiscard]] std::vector<control::Enrolment> put_off_in(uint64_t netns_cookie) const;
+  // For those that an earlier worker has put off, or that came while there was none.
+  void put_off_filed(const std::vector<control::Enrolment>& all);
   // Where it cannot be put off, it counts as that VM. 0 for any other request.
   [[nodiscard]] uint64_t incarnation_for(const control::VmSpec& vm, const nlohmann::json& request) const;
   // Whoever else registers a VM has restored its sockets, or has none to restore. Its resets may go out.
@@ -44,6 +48,7 @@ class Checkpoints {
   [[nodiscard]] const Vm& departed(const std::string& name) const;
   void detach(const Vm& vm, const Respond& respond);
   void checkpoint(const Vm& vm, const nlohmann::json& request, const Respond& respond);
+  [[nodiscard]] bool has_awaited_address(const control::VmSpec& vm) const;
   void stop_putting_off(uint64_t netns_cookie);
   void note_departure(const Vm& vm, bool is_for_dump);
   void note_loose_end(const char* kind, uint64_t netns_cookie, const std::string& netns);
@@ -64,7 +69,7 @@ class Checkpoints {
   Registry& registry_;
   fleet::CrashMonitor& crashes_;
   std::function<void()> find_vms_;
-  std::set<uint64_t> put_off_;
+  std::map<uint64_t, std::vector<control::Enrolment>> put_off_;  // by cookie. Empty if its time is up
   std::filesystem::path loose_ends_file_;
   std::optional<base::Table> loose_ends_;  // a namespace's path, by the kind and its cookie
   bool is_looking_after_ = false;

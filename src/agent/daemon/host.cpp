@@ -239,6 +239,7 @@ void Host::leave(bool on, bool for_removal) {
 void Host::admit_waiting_containers() {
   if (!base::is_ready(enrolments_)) return;
   Containers::Files files = enrolments_.get();
+  if (!settings_.discovery_enabled) checkpoints_.put_off_filed(files.enrolments);
   std::erase_if(files.enrolments,
                 [this](const auto& each) { return checkpoints_.is_put_off(each.netns_cookie); });
   containers_.catch_up(files);
@@ -465,18 +466,21 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   if (is_automatic && !is_containers && orders_.is_removed(cookie)) return {{"incarnation", 0}};
   const Vm* const earlier = registry_.in_namespace(cookie);
   json answer;
+  const std::vector<control::Enrolment> waiting = checkpoints_.put_off_in(cookie);
+  if (!is_containers && !waiting.empty()) enrolments = waiting;
   bool keeps_tenant = request.value("keeps_tenant", !request.contains("tenant"));
   if (keeps_tenant) {
     const Order* const order = orders_.with_tenant(cookie);
     const auto removed =
         std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
     if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
+    if (!waiting.empty()) spec.tenant = waiting[0].vm.tenant;
     const bool is_ordered =
         order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name);
     if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
-    const bool is_unknown =
-        !is_automatic && !is_ordered && earlier == nullptr && !containers_.is_removed(cookie);
+    const bool is_unknown = !is_automatic && !is_ordered && earlier == nullptr && waiting.empty() &&
+                            !containers_.is_removed(cookie);
     const bool arrives = entrance == Registry::Entrance::kArrived;
     if (const auto tenant = is_unknown ? tenant_by_name(spec.name, arrives) : std::nullopt) {
       spec.tenant = *tenant;
