@@ -9,7 +9,7 @@ Another thread's child, command, `read` or `recvmsg` then got `second` alone. A 
 process's lock in between, since it may linger. And the look for a `vfork` child came before that lock was taken.
 
 **Fix.** Between the two steps the word names `closing_file`, and a call that finds it waits for the lock. In a process with threads, a socket that has a slot, saved bytes,
-a held error or a doubt is closed under that lock, unless it may linger. With unread bytes it never does, since it is set to reset. The last look for a `vfork` child is made
+a held error or a doubt is closed under that lock. The last look for a `vfork` child is made
 under the same lock. A child that inherits a parked descriptor with unread bytes gets a socket that fails. No script covers those last two.
 
 **Cost.** Such a close makes one more system call, and holds the lock for the kernel's `close`.

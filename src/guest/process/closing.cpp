@@ -139,10 +139,7 @@ class LateClose {
   LateClose& operator=(const LateClose&) = delete;
 
   // With process_lock.
-  void keep(int descriptor) {
-    if (may_hold_up_others(descriptor) && socket_at(descriptor)->descriptor_count == 1)
-      copy_ = private_copy(descriptor);
-  }
+  bool keep(int descriptor) { return (copy_ = private_copy(descriptor)) >= 0; }
 
  private:
   int copy_ = -1;
@@ -185,7 +182,7 @@ long copy_descriptor(const Call& call) {
   if (replaces) await_end_of_loans(onto);
   if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) {
     hand_back_for_vfork_children(onto);
-    replaced.keep(onto);
+    if (may_hold_up_others(onto) && socket_at(onto)->descriptor_count == 1) replaced.keep(onto);
   }
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces &&
@@ -224,6 +221,7 @@ long close_descriptor(const Call& call) {
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
+    LateClose late;
     const OnExit dislodged(end_dislodging);
     const Locked locked(process_lock);
     await_acceptors(descriptor);
@@ -234,7 +232,8 @@ long close_descriptor(const Call& call) {
     const OnExit closed([descriptor] { end_closing(descriptor); });
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
-    if (remaining == nullptr && is_urgent && !may_linger(descriptor)) return make(call);
+    if (remaining == nullptr && is_urgent && (!may_linger(descriptor) || late.keep(descriptor)))
+      return make(call);
   }
   if (remaining == nullptr) return make(call);  // may linger
   await_unparking(descriptor);

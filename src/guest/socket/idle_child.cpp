@@ -127,7 +127,12 @@ bool await_parents_resend(Socket& socket) {
   Atomic<uint32_t>& tenancy = own_tenancy(socket).state;
   const auto is_resending = [&] { return (tenancy.load() & Tenancy::kIsResending) != 0; };
   tenancy.fetch_or(Tenancy::kChildHasWoken | Tenancy::kChildIsWaking);
-  while (is_resending() && find_mark(socket.descriptor, wire::kHolderMark)) nap(100 * kMicrosecond);
+  // A parent that is handing the socket on has given up the first mark.
+  const auto is_parent_alive = [&] {
+    return find_mark(socket.descriptor, wire::kHolderMark) ||
+           find_mark(socket.descriptor, wire::kResendingMark);
+  };
+  while (is_resending() && is_parent_alive()) nap(100 * kMicrosecond);
   if (!is_resending()) return true;
   const bool is_finished = finish_parents_resend(socket);
   programs_options(socket).apply(socket.descriptor);

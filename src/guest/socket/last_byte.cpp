@@ -126,7 +126,11 @@ void learn_parents_count(Socket& socket) {
 
 void resend_last_byte(Socket& socket) {
   bar_childs_resend(socket);
-  if (socket.is(State::kDraining) && socket.doubt.load() == 0) take_and_send(socket, Tenancy::kChildHasWoken);
+  if (!socket.is(State::kDraining) || socket.doubt.load() != 0) return;
+  const bool is_marked = (own_state(socket) & Tenancy::kHasIdleChild) != 0 &&
+                         set_process_mark(socket.descriptor, wire::kResendingMark);
+  take_and_send(socket, Tenancy::kChildHasWoken);
+  if (is_marked) remove_process_marks(socket.descriptor, wire::kResendingMark);
 }
 
 // A parent that has found proof looks for kChildIsResending next. This does the two the other way round.

@@ -91,7 +91,7 @@ inline constexpr int kNameWords = 7;
 constexpr MarkField name_mark(int word) {
   return mark_field(27 + word);
 }
-// A process's: it is the child that has set the tenancy's kChildIsResending, and is alive.
+// A process's: it is an idle child or its parent, may be resending a last byte, and is alive.
 inline constexpr MarkField kResendingMark = mark_field(34);
 // Lasting: a holder has set a timeout below zero, which the kernel shows as none. The number is 1 while that
 // is its latest value.

@@ -22,9 +22,10 @@ SPAWN = """
 bool(reader := subprocess.Popen(["sh", "-c", "read cue; cat <&2"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=number))"""
 
 
-def main():
+def skips_bytes(lingers):
     server, client = End("vm0"), End("vm1")
     connect(server, client)
+    server(f"c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', {lingers}, 5))")
     number = server(FORK)
     CONTROL and server(SPAWN)
     closer = Held(server, "os.close(number)")
@@ -41,4 +42,4 @@ def main():
     return not "first second".startswith(got)
 
 
-run(main)
+run(lambda: any([skips_bytes(False), skips_bytes(True)]))
