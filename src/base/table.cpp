@@ -118,6 +118,7 @@ void Table::rewrite() try {
   file_ = std::move(twin);
   size_ = size;
   room_ = content.size();
+  if (rewritten_) rewritten_();
   open_with_room(twin_path, wanted);
   failure_.clear();
 } catch (const std::system_error& error) {

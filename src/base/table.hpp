@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -35,6 +36,10 @@ class Table {
   // It grows with each change.
   [[nodiscard]] uint64_t version() const { return version_; }
 
+  // The file, which keeps the rows even if it is deleted. Each rewriting puts another in its place.
+  [[nodiscard]] int descriptor() const { return file_.get(); }
+  void after_rewriting(std::function<void()> call) { rewritten_ = std::move(call); }
+
  private:
   void rewrite();
 
@@ -45,6 +50,7 @@ class Table {
   size_t room_ = 0;  // the file's whole size
   uint64_t version_ = 0;
   std::string failure_;
+  std::function<void()> rewritten_;
 };
 
 }  // namespace nearwire::base

@@ -49,6 +49,7 @@ class Host {
 
   // For a state folder that has been emptied.
   void refill_folder() { store_.publish(); }
+  base::Table& table() { return store_.records().table(); }
   // Takes in what the state folder was too slow to give when the worker started.
   void admit_waiting_containers();
   // Tries again what has failed.

@@ -79,6 +79,17 @@ base::Descriptor open_store(const fs::path& store, bool has_new_supervisor) {
   return folder;
 }
 
+// The last worker may have died before it noticed that the file had been deleted.
+fs::path with_lost_rows(const fs::path& file, const std::string& last_content) {
+  try {
+    if (!last_content.empty() && (!exists(file) || is_empty(file)))
+      base::replace_file(file, {last_content}, kPrivate);
+  } catch (const std::system_error& error) {
+    log::warning("state_ignored", {{"error", error.what()}});
+  }
+  return file;
+}
+
 // The wait is for an agent that is between two workers, and sees other folders than this
 // one.
 void remove_forsaken_stores() {
@@ -168,7 +179,7 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
       published_(std::move(published)),
       folder_(fs::path(control::kStoresFolder) / (boot_prefix() + name_for(state_folder_))),
       lock_(open_store(folder_, briefing.records.empty())),
-      records_(folder_ / kRecordsName),
+      records_(with_lost_rows(folder_ / kRecordsName, briefing.table)),
       opened_(steady_now()),
       export_pause_(loop),
       stall_(loop),

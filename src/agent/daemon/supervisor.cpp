@@ -162,6 +162,7 @@ class Supervisor {
     std::vector files{briefing.get(), totals_.get(), lock_.get(), fleet_.get()};
     if (control_socket_) files.push_back(control_socket_.get());
     if (bells_netns_) files.push_back(bells_netns_.get());
+    if (table_) files.push_back(table_.get());
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_ready_ = false;
 
@@ -237,6 +238,7 @@ class Supervisor {
       if (!files.empty()) records_ = std::move(files[0]);
       if (files.size() > 1) control_socket_ = std::move(files[1]);
       if (files.size() > 2) bells_netns_ = std::move(files[2]);
+      if (!files.empty()) table_ = files.size() > 3 ? std::move(files[3]) : base::Descriptor();
       if (beat == kFarewell) program_.reset();
       heard |= beat != kFarewell;
     }
@@ -277,6 +279,7 @@ class Supervisor {
   base::Descriptor records_;
   base::Descriptor control_socket_;  // kept for the next worker, which may find the disk stalled
   base::Descriptor bells_netns_;     // likewise, since making one waits for the lock on links
+  base::Descriptor table_;           // the file of the store's records, in case that is deleted
   // That of the last worker, unless it ended in order. The one on disk may be unable to seal its channels.
   base::Descriptor program_;
   pid_t worker_ = 0;

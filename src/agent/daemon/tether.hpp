@@ -1,6 +1,6 @@
 // What passes between the supervisor and its worker, over a SOCK_SEQPACKET socket that is the worker's
-// standard input. The supervisor sends one Briefing. The worker sends heartbeats, some with its records
-// and its control socket.
+// standard input. The supervisor sends one Briefing. The worker sends heartbeats, some with the files
+// that the next worker needs.
 #pragma once
 
 #include <chrono>
@@ -23,6 +23,7 @@ struct Briefing {
   std::string records;  // the last that a worker sent: see Succession and Store
   uint64_t restarts = 0;
   bool passes_sigint = false;  // the supervisor of release 0.4.0 turns it into SIGTERM
+  std::string table{};         // the worker reads this from the file of its predecessor's records
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts,
                                                 passes_sigint)

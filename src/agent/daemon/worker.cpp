@@ -78,6 +78,7 @@ class Worker {
 
     log::info("agent_ready", {{"pid", getpid()}, {"version", NEARWIRE_VERSION}});
     leave_to_successor();
+    host_.table().after_rewriting([this] { send_files(); });
     beat();
     loop_.run();
     leave_to_successor(host_.flush(has_successor_));
@@ -88,13 +89,19 @@ class Worker {
   }
 
  private:
-  // The supervisor keeps the configuration, the control socket and the bells' namespace. It gets `records`
-  // only at the very end.
+  // The supervisor keeps the configuration, the control socket, the bells' namespace and the store's table.
+  // It gets `records` only at the very end.
   void leave_to_successor(nlohmann::json records = {}) {
-    const base::Descriptor file = file_of(succession_.added_to(std::move(records)));
-    std::vector files{file.get()};
-    if (control_->descriptor() >= 0)
+    legacy_ = file_of(succession_.added_to(std::move(records)));
+    send_files();
+  }
+
+  void send_files() {
+    std::vector files{legacy_.get()};
+    if (control_->descriptor() >= 0) {
       files.insert(files.end(), {control_->descriptor(), BellFoundry().await()});
+      if (host_.table().descriptor() >= 0) files.push_back(host_.table().descriptor());
+    }
     send_beat(files);
   }
 
@@ -226,6 +233,7 @@ class Worker {
   bool is_ending_ = false;
   bool has_successor_ = false;
   bool sigterm_is_restart_;
+  base::Descriptor legacy_;
   Invocation invocation_;
   Succession succession_;
   std::unique_ptr<Server> metrics_;  // before the host, which must not act on settings that then fail
@@ -238,18 +246,19 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket and the
-  // bells' namespace if an earlier worker has left them.
+  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket, the
+  // bells' namespace and the table if an earlier worker has left them.
   std::vector<base::Descriptor> files;
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }
   if (files.size() == 3)
     base::fail("the supervisor is of release 0.2.0: restart the agent, which drops no connection");
-  files.resize(6);
+  files.resize(7);
   std::ignore = ftruncate(files[3].get(), 0);  // that release would believe it after going back
   prctl(PR_SET_NAME, "nearwire");              // the supervisor may have named the program by a descriptor
-  const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
+  auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
+  if (const base::Descriptor table = std::move(files[6]); table) briefing.table = text_in(table);
   base::take_precedence(kWorkersNiceness);
   make_room_for_descriptors();
   start_closer(files[1].get(), files[2].get());

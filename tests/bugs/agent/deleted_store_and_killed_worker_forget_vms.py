@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If `/run/nearwire` is deleted and the agent's worker dies within 1.5 s, the next worker knows no VMs and no switches.
-# Harm: operations
-# Rank: 86
-# Why: The supervisor has no copy of the records. A worker writes them again at its next check.
-# Tries: 30
+# Status: fixed
 """/run/nearwire, with the state folder and the store, is deleted under a running agent. Its worker is then killed.
 
 `control`: the worker has had the time to write its records again.
