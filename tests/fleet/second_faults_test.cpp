@@ -284,6 +284,28 @@ TEST(Schedules, WithNextOwnersThatOnceLostAConnectionOrHidADeathDoSoNoLonger) {
   }
 }
 
+TEST(LateNews, OfAPeerWhoseAgentWasAwayForAMinuteFindsALostReset) {
+  Simulation fleet(2, 1, 1, {.note_condemned = false});
+  const size_t socket = fleet.connect(0, 1);
+  fleet.run(1s);
+  fleet.kill_agent(0);
+  fleet.kill_agent(1);
+  fleet.sockets[socket ^ 1].ended = fleet.now;
+  fleet.restart_agent(0);
+  fleet.run(1min);
+  ASSERT_TRUE(fleet.sockets[socket].open());
+  fleet.restart_agent(1, true);
+  fleet.run(2s);
+  EXPECT_FALSE(fleet.sockets[socket].open());
+}
+
+TEST(Schedules, WithNewAgentsThatOnceOverlookedAQueueOrALostResetDoSoNoLonger) {
+  for (const int seed : {44024235, 131007495}) {
+    const Played played = play_schedule(3, seed, Repertoire::kLives);
+    EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
+  }
+}
+
 TEST(Schedules, WithAwkwardLivesKeepEveryPromise) {
   for (const auto& [hosts, count] : {std::pair(16, 20), std::pair(3, 300)}) {
     for (int seed = 1; seed <= count; ++seed) {

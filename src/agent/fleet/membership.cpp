@@ -87,6 +87,7 @@ void Membership::note_prompt(const Endpoint& host, Time time) {
   if (found == members_.end()) return;
   found->second.prompt = std::max(found->second.prompt, time);
   found->second.answered = last_tick_;
+  found->second.has_answered |= time >= first_tick_;
   if (debts_.contains(host) && time >= debts_.at(host).probed) debts_.erase(host);
 }
 
@@ -109,6 +110,7 @@ void Membership::reopen(const Endpoint& host, Time now) {
 
 Membership::ProbeRound Membership::tick(Time now) {
   const Time last = std::exchange(last_tick_, now);
+  first_tick_ = std::min(first_tick_, now);
   const bool was_held_up = last != kNever && now - last >= kHeldUp;
   if (was_held_up) discount(now - last - kTick, now);
   weigh_load(was_held_up, now);
@@ -358,7 +360,7 @@ std::optional<Endpoint> Membership::bridge_to(const Endpoint& host) const {
 }
 
 // A new agent does not yet know who hears a host that has never answered it, unless its predecessor has
-// asked.
+// asked. What comes out of a queue meanwhile was meant for that predecessor.
 bool Membership::is_any_behind(Time asked, Time now) const {
   return std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
     const Member& member = members_.at(host);
@@ -366,7 +368,8 @@ bool Membership::is_any_behind(Time asked, Time now) const {
     if (excused_until(host, now) == now && answered_until(host, now) == kForever)
       return member.prompt > asked - kErrorDue;
     const Time alive = last_alive(host, doubt_of(host));
-    const bool is_unknown = member.heard == kNever && !(doubt_of(host).was_silent && alive < member.prompt);
+    const bool is_unknown = (member.heard == kNever || !member.has_answered) &&
+                            !(doubt_of(host).was_silent && alive < member.prompt);
     return now - member.prompt < kLongestQueue && (alive > member.prompt + kPressingAt || is_unknown);
   });
 }

@@ -179,9 +179,10 @@ class Membership {
   enum class Part { kBystander, kJudge, kSpokesman };
 
   struct Member {
-    Time heard = kNever;     // by this agent itself, last
-    Time prompt = kNever;    // see note_prompt
-    Time answered = kNever;  // when the last answer came
+    Time heard = kNever;        // by this agent itself, last
+    Time prompt = kNever;       // see note_prompt
+    Time answered = kNever;     // when the last answer came
+    bool has_answered = false;  // a question of this agent's own
     bool is_reachable = false;
     bool is_mute = false;
   };
@@ -261,6 +262,7 @@ class Membership {
   bool has_witness_ = false;
   bool has_new_alarm_ = false;
   std::optional<Endpoint> last_bridge_;  // to any host
+  Time first_tick_ = kForever;
   Time last_tick_ = kNever;
   Time last_heartbeat_ = kNever;
   Time hurried_ = kNever;

@@ -47,7 +47,10 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   if (through ? membership_.heard_of(from, heard, now) : membership_.heard(from, heard))
     note_return(from, now);
   if (through && membership_.heard(*through, heard)) note_return(*through, now);
-  if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
+  if (admission == PeerLink::Admission::kNewSession) {
+    begin_session(from, sender);
+    last_gap_ = now;  // its VMs may be far older than the news of them
+  }
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
   catch_up(from, now);

@@ -1,0 +1,35 @@
+# A new worker overlooked the queue that held a migrated VM's announcement
+
+**Found by.** A model, which traced seed 44024235 of the fleet's simulation and then repeated it with real agents.
+
+**How it showed.** A VM migrated to a host whose uplink had a queue of some seconds. The worker of its partner's host was replaced meanwhile, and reset the healthy connection
+0.3 s after its start.
+
+**Cause.** A missing VM is not given up while some host is behind a queue. It takes 0.6 s to see that, so a new agent assumed it of each host that it had not heard.
+But the answers to its predecessor's pings were still coming out of the queue. That host then counted as heard, and not yet as behind.
+
+**Fix.** A host counts as behind until it has answered something that this agent asked.
+
+**Wrong guess.** We first asked only for any answer, which the late ones are too.
+
+**Cost.** After a worker's start, the error for a VM that died in a migration waits for one round trip with each host that has been probed, or for the verdict on it.
+
+**Tests.** `tests/bugs/migration/new_worker_overlooks_targets_queue.py`, which showed the bug in only some runs, and that seed in `tests/fleet/second_faults_test.cpp`, which always did.
+
+## Fresh schedules
+
+Each cell has the schedules of three hosts with a false reset, a late error and a missed death. The later code also has [the fix for a lost reset](arrival_at_new_host_misses_lost_reset.md), which cured 131007495.
+
+| Schedules | Before | After |
+|---|---|---|
+| 30,000 from seed 132000000 | 0, 5, 0 | 0, 5, 0 |
+| 20,000 with `--lives`, from 131000000 | 1, 39, 1 | 1, 39, 0 |
+
+**The simulation is still not clean.** We also replayed 16 seeds with a false reset from earlier entries, and six still had one before this fix. We only read the others' schedules, and tried no cure.
+
+| Seeds | What happens |
+|---|---|
+| 131016022, 91016280, 91016905, 62006499, with `--lives` | A dead VM's address has a next owner, which is paused, cut off or behind a queue before its announcement has arrived |
+| 44038849 with `--lives`, and 45150968 | A partition of over 2 s meets a queue or a cut agent |
+
+The late errors that we read have a second fault, most often a queue, a paused partner or a next owner with a firewall. They were not traced.
