@@ -9,7 +9,7 @@ kernel went on answering, so its partners never got an error, even after a secon
 thread, and the next one knows nothing of the VM.
 
 **Fix.** A worker that ends in order waits for those resets, for up to 1.5 s. [A worker that is
-killed](killed_worker_leaves_dead_sockets_answering.md) still leaves them undone, as does one for which they take longer.
+killed](killed_worker_leaves_dead_sockets_answering.md) leaves them to the next, as does one for which they take longer.
 
 **Cost.** A reload or a stop just after a crash takes up to 1.5 s longer.
 

@@ -40,6 +40,7 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
                            const Registered& registered, Gone gone)
     : identity_(settings),
       gone_(std::move(gone)),
+      folder_(state_folder),
       node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
       strangers_(node_, identity_.self, hash_of(settings.own_tenant), identity_.patience),
       store_(state_folder, identity_.self.boot) {
@@ -76,6 +77,7 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
         base::check(fcntl(transport_->descriptor(), F_DUPFD_CLOEXEC, 0), "cannot copy a descriptor"));
     await_datagrams();
   }
+  unfinished_ = Silencing::unfinished_in(folder_);
   thread_ = std::jthread([this] { run(); });
 }
 
@@ -107,7 +109,7 @@ void CrashMonitor::retire(const Address& host) {
 }
 
 void CrashMonitor::flush() {
-  sweeper_.await_crashes(kLongestSilencing);  // the next worker will not know of those VMs
+  sweeper_.await_crashes(kLongestSilencing);  // there may be no next worker to finish that
 }
 
 nlohmann::json CrashMonitor::status() const {

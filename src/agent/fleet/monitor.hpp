@@ -15,6 +15,7 @@
 #include "agent/fleet/check/sweeper.hpp"
 #include "agent/fleet/identity.hpp"
 #include "agent/fleet/node.hpp"
+#include "agent/fleet/silencings.hpp"
 #include "agent/fleet/store.hpp"
 #include "agent/fleet/strangers.hpp"
 #include "agent/fleet/transport.hpp"
@@ -121,6 +122,7 @@ class CrashMonitor {
     uint64_t admission;
     Time seen_alive;  // before this worker began to watch its process
     bool is_host;
+    NetnsName netns;
     bool is_being_dumped = false;
   };
 
@@ -135,8 +137,10 @@ class CrashMonitor {
   void await_tick(Time due);
   void tick();
   void watch_anchors();
-  void note_crash(const std::string& name, Time seen_alive);
+  void note_crash(Silencing work);
   void silence_unwatched(const MonitoredVm& vm, Time seen_alive);
+  void silence_unwatched(const Silencing& work, int netns);
+  [[nodiscard]] bool has_next_run(const std::vector<AddressKey>& keys) const;
   void anchor_ended(const Anchor& anchor, Time seen_alive);
   void note_end(const Anchor& anchor);
   void give_up_unclaimed(Time now);
@@ -144,6 +148,8 @@ class CrashMonitor {
 
   const FleetIdentity identity_;
   const Gone gone_;
+  const std::filesystem::path folder_;
+  std::vector<Silencing::Unfinished> unfinished_;  // until `resume`
   std::optional<FleetSockets> transport_;
 
   mutable std::mutex mutex_;  // over the next nine, and the calls that change the sweeper

@@ -48,6 +48,7 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
 
   const bool is_host = !vm.forward && std::filesystem::equivalent(fmt::format("/proc/self/fd/{}", vm.netns),
                                                                   "/proc/thread-self/ns/net");
+  const NetnsName netns = vm.forward ? NetnsName() : NetnsName::of(vm.netns);
 
   const std::lock_guard lock(mutex_);
   if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
@@ -80,7 +81,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
   vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed},
                    vm.admission,
                    seen_alive,
-                   is_host};
+                   is_host,
+                   netns};
   if (departed) node_.depart(resident, steady_now());
   vms_[vm.name].is_being_dumped =
       departed && std::ranges::any_of(hosted(resident), &AddressRecord::is_awaited);
@@ -98,6 +100,16 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
 void CrashMonitor::resume() {
   const std::lock_guard lock(mutex_);
   has_resumed_ = true;
+  for (Silencing::Unfinished& left : std::exchange(unfinished_, {})) {
+    const auto is_there = [&](const auto& vm) { return vm.second.netns.cookie == left.work.netns.cookie; };
+    if (has_next_run(left.work.keys) || std::ranges::any_of(vms_, is_there)) continue;
+    while (vms_.contains(left.work.name)) left.work.name += " (dead)";
+    try {
+      silence_unwatched(left.work, left.netns.get());
+    } catch (const std::exception& error) {
+      log::warning("connections_not_reset", {{"vm", left.work.name}, {"error", error.what()}});
+    }
+  }
   sweeper_.suspect(strangers_.with_aliases(node_.unsettled_addresses(steady_now())));
   commit();
   asio::post(loop_, [this] { watch_anchors(); });
@@ -191,7 +203,8 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
   }
   // Once another host has announced a departed VM, its namespace may be running there.
   if (exit == Exit::kCrashed && vm.departed && transport_) receive();
-  if (exit == Exit::kCrashed && (!vm.departed || !hosted(vm.resident).empty())) sweeper_.note_crash(name);
+  if (exit == Exit::kCrashed && (!vm.departed || !hosted(vm.resident).empty()))
+    note_crash({name, vm.resident.keys, removed.mapped().netns, kForever});
   if (exit == Exit::kEnded && vm.resident.anchor.pid == 0) vm.resident.anchor = kExited;
   sweeper_.remove(name);
   overhearer_.remove(name);
@@ -255,11 +268,14 @@ void CrashMonitor::doubt_unregistered() {
 
 void CrashMonitor::silence(const MonitoredVm& vm, Time dead_by) {
   const std::lock_guard lock(mutex_);
-  const bool has_next_run = std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+  if (!has_next_run(keys_of(vm))) silence_unwatched(vm, dead_by);
+}
+
+bool CrashMonitor::has_next_run(const std::vector<AddressKey>& keys) const {
+  return std::ranges::any_of(keys, [&](const AddressKey& key) {
     const AddressRecord* known = node_.directory().find(key);
     return known != nullptr && known->fate != VmFate::kDead;
   });
-  if (!has_next_run) silence_unwatched(vm, dead_by);
 }
 
 void CrashMonitor::lose(const MonitoredVm& vm, Exit exit, Time time_to_restore) {
@@ -357,16 +373,22 @@ void CrashMonitor::watch_anchors() {
   anchors_.watch(anchors);
 }
 
-// `seen_alive` is as in Anchors::Ended.
-void CrashMonitor::note_crash(const std::string& name, Time seen_alive) {
-  if (seen_alive != kNever)
-    sweeper_.note_crash(name, seen_alive == kForever ? Sparing() : spare_next_run(seen_alive));
+// Its `seen_alive` is as in Anchors::Ended. The note is written before the death is committed.
+void CrashMonitor::note_crash(Silencing work) {
+  if (work.seen_alive == kNever) return;
+  const Sparing spare = work.seen_alive == kForever ? Sparing() : spare_next_run(work.seen_alive);
+  work.seen_alive = std::min(work.seen_alive, steady_now());
+  sweeper_.note_crash(work.name, spare, work.netns.cookie == 0 ? nullptr : work.note_in(folder_));
 }
 
 void CrashMonitor::silence_unwatched(const MonitoredVm& vm, Time seen_alive) {
-  sweeper_.add(vm.name, 0, vm.netns, keys_of(vm));
-  note_crash(vm.name, seen_alive);
-  sweeper_.remove(vm.name);
+  silence_unwatched({vm.name, keys_of(vm), NetnsName::of(vm.netns), seen_alive}, vm.netns);
+}
+
+void CrashMonitor::silence_unwatched(const Silencing& work, int netns) {
+  sweeper_.add(work.name, 0, netns, work.keys);
+  note_crash(work);
+  sweeper_.remove(work.name);
 }
 
 void CrashMonitor::anchor_ended(const Anchor& anchor, Time seen_alive) {
@@ -375,7 +397,7 @@ void CrashMonitor::anchor_ended(const Anchor& anchor, Time seen_alive) {
   for (const auto& [name, vm] : vms_) {
     if (vm.resident.anchor != anchor) continue;
     if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
-    if (!vm.departed) note_crash(name, std::max(seen_alive, vm.seen_alive));
+    if (!vm.departed) note_crash({name, vm.resident.keys, vm.netns, std::max(seen_alive, vm.seen_alive)});
     ended_.emplace(name, !vm.departed && seen_alive != kForever);
   }
   commit();

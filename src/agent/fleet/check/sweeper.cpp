@@ -38,7 +38,8 @@ struct Member {
   bool is_removed = false;
   bool is_in_census = false;
   bool has_arrived = false;
-  std::set<Address> peers{};  // under which the index has it
+  std::set<Address> peers{};                         // under which the index has it
+  std::vector<std::shared_ptr<const void>> notes{};  // of the crashes in its news
 };
 
 using Vm = std::shared_ptr<Member>;
@@ -142,10 +143,12 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     vm->state = Member::State::kStepping;
     const VmCheck::News news = std::exchange(vm->news, {});
     const bool is_review = news.review != kForever && !vm->has_arrived;
+    auto notes = std::exchange(vm->notes, {});
     ++steps_taken;
     lock.unlock();
     const Time began = steady_now();
     const Time next = vm->check.step(news);
+    notes.clear();
     const Time now = steady_now();
     lock.lock();
     if (is_review)
@@ -343,7 +346,7 @@ void Sweeper::note_arrival(const std::string& name, Time left_by) {
   schedule_->wake(vm);
 }
 
-void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
+void Sweeper::note_crash(const std::string& name, const Sparing& spare, std::shared_ptr<const void> note) {
   const std::lock_guard lock(schedule_->mutex);
   if (const auto remote = schedule_->remote.vms.find(name); remote != schedule_->remote.vms.end()) {
     schedule_->context->relay(name, remote->second.remains());
@@ -353,6 +356,7 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
   vm->check.relay_remains(SocketQuery::State::kBytesRemain);  // until its step has looked
   schedule_->context->dead.expect();
   vm->news.crashes.push_back(spare);
+  vm->notes.push_back(std::move(note));
   schedule_->wake(vm);
 }
 

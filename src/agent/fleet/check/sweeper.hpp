@@ -59,8 +59,9 @@ class Sweeper {
   void deliver(const std::string& name, const SocketQuery& query);
   // Has all of the VM's connections swept. It had left its last host by `left_by`.
   void note_arrival(const std::string& name, Time left_by = kForever);
-  // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
-  void note_crash(const std::string& name, const Sparing& spare = {});
+  // Has the connections that the VM's programs still hold reset, even if the VM is removed next. `note` is
+  // kept until that is done.
+  void note_crash(const std::string& name, const Sparing& spare = {}, std::shared_ptr<const void> note = {});
   // Waits until that is done for all of them, for `limit` at most. Hold no lock that the callbacks take.
   void await_crashes(Time limit) const;
 
