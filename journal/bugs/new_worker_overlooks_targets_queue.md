@@ -24,6 +24,7 @@ Each cell has the schedules of three hosts with a false reset, a late error and 
 |---|---|---|
 | 30,000 from seed 132000000 | 0, 5, 0 | 0, 5, 0 |
 | 20,000 with `--lives`, from 131000000 | 1, 39, 1 | 1, 39, 0 |
+| 1,500 of eight hosts with `--lives`, from 133000000 | | 0, 3, 0 |
 
 **The simulation is still not clean.** We also replayed 16 seeds with a false reset from earlier entries, and six still had one before this fix. We only read the others' schedules, and tried no cure.
 
