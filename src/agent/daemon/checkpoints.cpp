@@ -222,8 +222,11 @@ void Checkpoints::tie_up_loose_ends() {
       try {
         registry_.roll_back_departure(name);
       } catch (const std::exception& error) {
-        log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
+        if (not_taken_back_.insert(cookie).second)
+          log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
+        continue;
       }
+      not_taken_back_.erase(cookie);
       note_loose_end(kDeparture, cookie, "");
     }
   }

@@ -74,6 +74,7 @@ class Checkpoints {
   std::optional<base::Table> loose_ends_;  // a namespace's path, by the kind and its cookie
   bool is_looking_after_ = false;
   std::set<uint64_t> lifting_;
+  std::set<uint64_t> not_taken_back_;  // and warned of
   Errands errands_;
   Errands fencings_;  // one at a time, so that they keep their order
   asio::posix::stream_descriptor mounts_;

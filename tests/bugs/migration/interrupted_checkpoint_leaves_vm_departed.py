@@ -9,6 +9,7 @@ get an error when its peer crashes.
 
 import os
 import signal
+import time
 
 from rig.box import CONTROL, run, until
 from scenarios.numbered_pair import Pair, main
@@ -19,7 +20,10 @@ def case(host):
     with pair.held("checkpoint", "--leave-running", "reader") as command:
         if not CONTROL:
             os.killpg(command.pid, signal.SIGINT)
-    has_rings = until(pair.is_on_rings, "rings", 100, fatal=False)
+    time.sleep(3)
+    before = pair.noted("read")
+    until(lambda: pair.noted("read") != before, "more lines", 60)
+    has_rings = until(pair.is_on_rings, "rings", 10, fatal=False)
     print("expected: rings\ncame:    ", has_rings, {vm["name"]: vm["state"] for vm in host.ask("vm", "list")})
     pid = run("podman", "inspect", "--format={{.State.Pid}}", "sender").stdout.strip()
     run("nsenter", "--net", f"--target={pid}", "ip", "link", "set", "eth0", "down")  # so that no FIN gets out

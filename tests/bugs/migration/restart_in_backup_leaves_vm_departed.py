@@ -21,7 +21,7 @@ def case(host):
     if CONTROL:
         host.stop_agent()
     host.start_agent()
-    has_rings = until(pair.is_on_rings, "rings", 100, fatal=False)
+    has_rings = until(pair.is_on_rings, "rings", 20, fatal=False)
     print("expected: rings\ncame:    ", has_rings, {vm["name"]: vm["state"] for vm in host.ask("vm", "list")})
     pid = run("podman", "inspect", "--format={{.State.Pid}}", "sender").stdout.strip()
     run("nsenter", "--net", f"--target={pid}", "ip", "link", "set", "eth0", "down")  # so that no FIN gets out
