@@ -122,6 +122,7 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
 // The holder may have met the loss already, or the peer's FIN may show it by now.
 void learn_of_loss(Socket& socket) {
   judge_fin_in_doubt(socket);
+  learn_of_relatives_error(socket);
   if (surely_has_lasting_mark(socket.descriptor, wire::kLossMark)) hold_error(socket, ECONNRESET);
   if (socket.error.load() == 0) return;
   const Locked locked(process_lock);

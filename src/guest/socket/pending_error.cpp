@@ -11,16 +11,17 @@
 namespace nearwire::guest {
 namespace {
 
-// A process that takes the socket with pidfd_getfd learns of a loss from its mark.
+// A process that takes the socket with pidfd_getfd learns of a held error from its mark.
 bool may_have_told_taker(const Socket& socket) {
-  return socket.has(Fact::kWasReset) && process_barrier() != wire::Reason::kSeccomp;
+  return (socket.has(Fact::kWasReset) || socket.has(Fact::kHasFailed)) &&
+         process_barrier() != wire::Reason::kSeccomp;
 }
 
-// Where marks are refused, every holder is the first. A taker sets its mark before it looks for the loss's.
+// Where marks are refused, every holder is the first. A taker sets its mark before it looks for the error's.
 bool is_first_to_tell(const Socket& socket) {
   if (!socket.holders.may_be_shared()) {
     if (!may_have_told_taker(socket)) return true;
-    remove_lasting_marks(socket.descriptor, wire::kLossMark);
+    remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kTakenMark, wire::kLossMark));
     if (!find_mark(socket.descriptor, wire::kOutsideMark)) return true;
   }
   await_exclusive_mark(socket.descriptor, wire::kTellingMark);
@@ -64,7 +65,8 @@ void hold_error(Socket& socket, int error) {
 }
 
 void hold_taken_error(Socket& socket, int error) {
-  if (socket.holders.may_be_shared()) set_lasting_mark(socket.descriptor, wire::kTakenMark, error);
+  if (socket.holders.may_be_shared() || may_have_told_taker(socket))
+    set_lasting_mark(socket.descriptor, wire::kTakenMark, error);
   hold_error(socket, error);
 }
 
