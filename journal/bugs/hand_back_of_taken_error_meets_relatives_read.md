@@ -6,7 +6,7 @@
 
 **Cause.** The parent knew of no error, so it read the kernel's queue directly while the agent copied and refilled that.
 
-**Fix.** With bytes in that queue and a relative holding the socket, no hand-back is made. The child leaves [the stand-in error](outside_reader_overtakes_stand_in_error.md) instead.
+**Fix.** With bytes in that queue, no hand-back is made if a relative holds the socket, or it had changed hands before. The child leaves [the stand-in error](outside_reader_overtakes_stand_in_error.md) instead.
 So a command outside Nearwire reads `EMSGSIZE` there in place of `ECONNRESET`.
 
 **Test.** `tests/bugs/hand_back/hand_back_of_taken_error_meets_relatives_read.py`

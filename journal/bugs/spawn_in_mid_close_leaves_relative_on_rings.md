@@ -7,6 +7,6 @@
 **Cause.** [An earlier fix](call_in_mid_close_skips_ring_bytes.md) closed a socket under the process's lock only if the guest knew more than the kernel. So this command became a holder with no mark.
 
 **Fix.** A socket that has relatives is closed under that lock too. So is one that may linger, and the waiting is left to a private copy.
-If there is no room for that copy, such a socket is still closed after the lock. It has no unread ring bytes.
+With no descriptor free at all, it lingers under the lock, which holds up other threads.
 
 **Test.** `tests/bugs/fork_and_exec/spawn_in_mid_close_leaves_relative_on_rings.py`

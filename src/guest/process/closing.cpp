@@ -138,8 +138,11 @@ class LateClose {
   LateClose(const LateClose&) = delete;
   LateClose& operator=(const LateClose&) = delete;
 
-  // With process_lock.
-  bool keep(int descriptor) { return (copy_ = private_copy(descriptor)) >= 0; }
+  // With process_lock. With no number free at all, the close lingers under that.
+  void keep(int descriptor) {
+    copy_ = private_copy(descriptor);
+    if (copy_ < 0) copy_ = static_cast<int>(sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, kStandardNumbers));
+  }
 
  private:
   int copy_ = -1;
@@ -232,8 +235,10 @@ long close_descriptor(const Call& call) {
     const OnExit closed([descriptor] { end_closing(descriptor); });
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
-    if (remaining == nullptr && is_urgent && (!may_linger(descriptor) || late.keep(descriptor)))
+    if (remaining == nullptr && is_urgent) {
+      if (may_linger(descriptor)) late.keep(descriptor);
       return make(call);
+    }
   }
   if (remaining == nullptr) return make(call);  // may linger
   await_unparking(descriptor);

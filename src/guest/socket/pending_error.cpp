@@ -81,12 +81,14 @@ void leave_stand_in_error(const Socket& socket) {
   sys(SYS_recvmmsg, socket.descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
 }
 
+// One is there already if the socket had changed hands before the reset.
 bool leave_stand_in_beside_readers(const Socket& socket) {
+  const auto has_stand_in = [&] { return (poll_now(socket.descriptor, 0) & POLLERR) != 0; };
   if (taken_error(socket) == 0 || queued_bytes(socket.descriptor, FIONREAD) == 0 ||
-      !find_mark(socket.descriptor, wire::kHolderMark))
+      !(find_mark(socket.descriptor, wire::kHolderMark) || has_stand_in()))
     return false;
-  leave_stand_in_error(socket);
-  return (poll_now(socket.descriptor, 0) & POLLERR) != 0;
+  if (!has_stand_in()) leave_stand_in_error(socket);
+  return has_stand_in();
 }
 
 long past_stand_in_error(const Socket& socket, long result) {

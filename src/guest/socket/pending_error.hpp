@@ -22,8 +22,8 @@ void hold_taken_error(Socket& socket, int error);
 // After that, for a step of a write. A holder with no guest would read a clean end, so this leaves it another
 // error in the kernel's socket.
 void leave_stand_in_error(const Socket& socket);
-// In place of the hand-back of such an error, if a relative may be reading the kernel's queue. It knows of
-// no error, so nothing would keep it out. False if the hand-back is to be made.
+// In place of the hand-back of such an error, if another holder may be reading the kernel's queue. It knows
+// of no error, so nothing would keep it out. False if the hand-back is to be made.
 bool leave_stand_in_beside_readers(const Socket& socket);
 // For a kernel call's result. Gives the error that a stand-in is for.
 long past_stand_in_error(const Socket& socket, long result);

@@ -22,11 +22,12 @@ SPAWN = """
 bool(reader := subprocess.Popen(["sh", "-c", "read cue; cat <&2"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=number))"""
 
 
-def skips_bytes(lingers):
+def skips_bytes(lingers, has_low_limit=False):
     server, client = End("vm0"), End("vm1")
     connect(server, client)
     server(f"c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', {lingers}, 5))")
     number = server(FORK)
+    has_low_limit and server("import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))")
     CONTROL and server(SPAWN)
     closer = Held(server, "os.close(number)")
     closer.run_to(lambda call, *words: (call, words[0]) == (CLOSE, number))
@@ -42,4 +43,4 @@ def skips_bytes(lingers):
     return not "first second".startswith(got)
 
 
-run(lambda: any([skips_bytes(False), skips_bytes(True)]))
+run(lambda: any([skips_bytes(False), skips_bytes(True), skips_bytes(True, True)]))

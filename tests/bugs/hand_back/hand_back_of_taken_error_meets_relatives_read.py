@@ -29,7 +29,7 @@ def fork_writer(c):
     return child
 
 
-def main():
+def goes_wrong(has_changed_hands):
     client, server = End("vm0"), End("vm1")
     connect(client, server)
     server("c.send(b'!')")
@@ -37,6 +37,7 @@ def main():
     server("c.recv(1)")
     until(lambda: ") S " in open(f"/proc/{child}/stat").read(), 20, "the write's wait")
     client("c.recv(1)")
+    has_changed_hands and client("subprocess.call(['/bin/true'], stdin=c)")
     words = ["timeout", "30", "strace", "-f", "-etrace=connect", "-einject=connect:delay_enter=300ms", f"-p{status()['worker_pid']}"]
     tracer = spawn(*words, stderr=subprocess.STDOUT)
     need(b"attached" in tracer.stdout.readline(), "cannot trace the agent")
@@ -62,4 +63,4 @@ def main():
     return results != [10, "ECONNRESET"]
 
 
-run(main)
+run(lambda: any([goes_wrong(False), goes_wrong(True)]))
