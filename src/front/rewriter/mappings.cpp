@@ -84,6 +84,7 @@ void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_pri
 long map(const guest::Call& call) {
   const auto [address, size, protection, flags, descriptor, offset] = call.arg;
   const bool is_private = (flags & MAP_TYPE) == MAP_PRIVATE;
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0) remove_gates_in(pages_at(address, size));
   if ((flags & MAP_ANONYMOUS) != 0 && is_private) return kPass;
   const bool is_code = (protection & PROT_EXEC) != 0;
   const long mapping = sys(SYS_mmap, address, size, protection,

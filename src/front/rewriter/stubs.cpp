@@ -605,6 +605,22 @@ void add_gates_around(Code pages) {
   }
 }
 
+void remove_gates_in(Code pages) {
+  const auto is_inside = [=](const Stub& stub) { return overlap(pages, {stub.target(), 1}); };
+  if (find_gated(is_inside) == nullptr) return;
+  const ArenasLocked locked;
+  while (const Stub* stub = find_gated(is_inside)) {
+    const uint8_t* gate = stub->target();
+    uint8_t jump[kJumpLength];
+    Assembler(jump, stub->jump()).relative({0xe9}, stub->code + stub->start);
+    const CodeWriter writer(pages_around(stub->code, sizeof *stub), PROT_READ | PROT_EXEC);
+    if ((has_jump(*stub) && !write_in_programs_code(stub->jump() + 1, jump + 1, sizeof stub->distance)) ||
+        !writer.write(&stub->distance, jump + 1, sizeof stub->distance))
+      return;
+    remove_gate(gate);
+  }
+}
+
 void put_exposed_calls_back() {
   find_gated([](const Stub& stub) {
     put_call_back(stub);

@@ -111,6 +111,8 @@ const uint8_t* restore_copy_that_led_to(const uint8_t* address);
 // A copy that the program makes in these pages of a site nearby would miss its stub by so little that it
 // hit another, with no fault. So those sites get gates. Other threads may be running them.
 void add_gates_around(Code pages);
+// Before the program maps something at these pages. Sites whose gates lie there do without.
+void remove_gates_in(Code pages);
 
 // As the guest stands aside, exposed sites make their calls in their old places again, if the jump has
 // left those. A seccomp filter may ask for that.
