@@ -86,6 +86,7 @@ class BytesLost : public SegmentLost {};
 
 // The namespaces that have lately lost such a segment. A long wait for each would hold up their other
 // hand-backs.
+template <typename Loss>
 class LossyNamespaces {
  public:
   static void add(int socket) {
@@ -335,8 +336,9 @@ class Builder {
     } catch (const std::system_error&) {
       payload.empty() ? throw SegmentLost() : throw BytesLost();
     }
-    const int most_ms =
-        !image_.urgent && LossyNamespaces::has(socket_) ? kHopelessSegmentMilliseconds : kSegmentMilliseconds;
+    const int most_ms = !image_.urgent && LossyNamespaces<SegmentLost>::has(socket_)
+                            ? kHopelessSegmentMilliseconds
+                            : kSegmentMilliseconds;
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
       if (payload.empty() && waited_ms == most_ms) throw SegmentLost();
       if (!payload.empty() && waited_ms == kPayloadMilliseconds) throw BytesLost();
@@ -364,15 +366,16 @@ class Builder {
 void build(int socket, const Image& image, const std::function<void()>& leave_maps) {
   constexpr int kMostTries = 8;
   const base::Descriptor port = reserve_port(socket, image);
-  Events events = Events::kWithBytes;
+  Events events = LossyNamespaces<BytesLost>::has(socket) ? Events::kBySegments : Events::kWithBytes;
   for (int tries = 1;; ++tries) {
     try {
       return Builder(socket, image, events).build(leave_maps);
     } catch (const BytesLost&) {
+      LossyNamespaces<BytesLost>::add(socket);
       events = Events::kBySegments;
     } catch (const SegmentLost&) {
       if (image.urgent) throw;
-      LossyNamespaces::add(socket);
+      LossyNamespaces<SegmentLost>::add(socket);
       events = Events::kByCalls;
     } catch (const SegmentTaken&) {
       if (tries >= kMostTries) throw;
