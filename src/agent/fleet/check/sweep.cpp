@@ -490,6 +490,8 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
     const bool is_queried = query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
     if (verdict != SocketVerdict::kChallenge) continue;
     in_doubt = true;
+    // The reply may be slow, and a miss counts only from when the address has answered.
+    is_at_stake |= is_queried && hearing.predates_change(*socket);
     // A kernel that lacks the connection answers each, so under loss more than the socket's pace is of use.
     if (may_challenge || is_queried)
       orders.challenges.insert(orders.challenges.end(), is_missed ? 2 : 1, socket);

@@ -134,10 +134,28 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
 // in use. One that is stacked on another, as a bridge is, counts packets that go nowhere.
 bool Territory::were_questions_stopped() const {
   if (!sent_) return false;
-  const auto sent = sockets::packets_sent(netns());
-  const bool has_one_link =
-      std::ranges::count_if(sent, [](const auto& link) { return link.second != 0; }) == 1;
-  return !(has_one_link && sent != sent_) && sockets::is_unplugged(netns());
+  return !shows_carrier(*sent_, sockets::packets_sent(netns())) && sockets::is_unplugged(netns());
+}
+
+bool Territory::shows_carrier(const Packets& before, const Packets& after) {
+  return after != before &&
+         std::ranges::count_if(after, [](const auto& link) { return link.second != 0; }) == 1;
+}
+
+// A look waits for a lock of the whole machine's, and an error waits for the last of several replies. So one
+// look serves them all, while packets go on leaving.
+Territory::Links& Territory::look_at_links() {
+  Packets sent = sockets::packets_sent(netns());
+  if (links_.is_unplugged || steady_now() >= links_.seen + kErrorDue || !shows_carrier(links_.sent, sent)) {
+    links_ = {.is_unplugged = sockets::is_unplugged(netns())};
+    if (!links_.is_unplugged) {
+      links_.is_gateway = sockets::passes_traffic_on(netns());
+      links_.addresses = sockets::addresses_of_netns(netns(), sockets::Reach::kAny);
+      links_.seen = steady_now();
+    }
+  }
+  links_.sent = std::move(sent);
+  return links_;
 }
 
 size_t Territory::carry_out(const SweepOrders& orders) {
@@ -245,14 +263,21 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
   if (std::ranges::all_of(queries, [](const SocketQuery& query) { return query.state == kPresent; }))
     return queries;
   // In a pause, no keepalive could show that a miss is wrong.
-  if (sockets::is_unplugged(netns())) {
+  Links& links = look_at_links();
+  if (links.is_unplugged) {
     std::erase_if(queries, [](const SocketQuery& query) { return query.state == kGone; });
     return queries;
   }
-  const bool is_gateway = sockets::passes_traffic_on(netns());
-  const Redirections passed_on = is_gateway ? Redirections() : *vm_->read_after(kForever);
+  const bool is_gateway = links.is_gateway;
+  // A reading walks the machine's whole table, in turn with every other. So a repeated query gets the last
+  // one.
+  bool is_new = false;
+  for (const SocketQuery& query : queries)
+    is_new |= query.state == kGone && links.missed.insert(query.flow).second;
+  if (is_new) links.last_new_miss = steady_now() - 1ms;
+  const Redirections passed_on = is_gateway ? Redirections() : *vm_->read_after(links.last_new_miss);
   const bool has_sent_cookies = sockets::counters_of_netns(netns())["TcpExtSyncookiesSent"] != 0;
-  const std::vector<std::string> own = sockets::addresses_of_netns(netns(), sockets::Reach::kAny);
+  const std::vector<std::string>& own = links.addresses;
   std::vector<SocketQuery*> missing;
   for (SocketQuery& query : queries) {
     if (query.state != kGone) continue;

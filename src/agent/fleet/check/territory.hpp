@@ -44,6 +44,20 @@ class Territory {
   [[nodiscard]] const SocketTable& table() const { return table_; }
 
  private:
+  using Packets = std::map<std::string, uint64_t>;  // by link
+
+  struct Links {
+    bool is_unplugged = true;
+    bool is_gateway = false;
+    std::vector<std::string> addresses{};
+    Time seen = kNever;
+    Packets sent{};                    // by the last reply
+    std::set<sockets::Flow> missed{};  // since the look
+    Time last_new_miss = kForever;
+  };
+
+  static bool shows_carrier(const Packets& before, const Packets& after);
+  Links& look_at_links();
   [[nodiscard]] bool were_questions_stopped() const;
   void set_crash_mark();
   void send_packets(const SweepOrders& orders);
@@ -55,6 +69,7 @@ class Territory {
   std::optional<std::map<std::string, uint64_t>> sent_;  // by its links, before the last questions
   std::string ping_payload_;  // random, so that the answers to the VM's own pings are not mistaken for these
   bool is_marked_ = false;
+  Links links_;
 };
 
 }  // namespace nearwire::fleet
