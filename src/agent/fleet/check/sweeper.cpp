@@ -38,8 +38,7 @@ struct Member {
   bool is_removed = false;
   bool is_in_census = false;
   bool has_arrived = false;
-  std::set<Address> peers{};                         // under which the index has it
-  std::vector<std::shared_ptr<const void>> notes{};  // of the crashes in its news
+  std::set<Address> peers{};  // under which the index has it
 };
 
 using Vm = std::shared_ptr<Member>;
@@ -143,12 +142,10 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     vm->state = Member::State::kStepping;
     const VmCheck::News news = std::exchange(vm->news, {});
     const bool is_review = news.review != kForever && !vm->has_arrived;
-    auto notes = std::exchange(vm->notes, {});
     ++steps_taken;
     lock.unlock();
     const Time began = steady_now();
     const Time next = vm->check.step(news);
-    notes.clear();
     const Time now = steady_now();
     lock.lock();
     if (is_review)
@@ -355,8 +352,7 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare, std::sha
   const Vm& vm = schedule_->vms.at(name);
   vm->check.relay_remains(SocketQuery::State::kBytesRemain);  // until its step has looked
   schedule_->context->dead.expect();
-  vm->news.crashes.push_back(spare);
-  vm->notes.push_back(std::move(note));
+  vm->news.crashes.push_back({spare, std::move(note)});
   schedule_->wake(vm);
 }
 

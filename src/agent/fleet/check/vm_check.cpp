@@ -75,7 +75,7 @@ void VmCheck::take_in(const News& news) {
       planner_.note_reply(query, now);
     }
   }
-  for (const Sparing& spare : news.crashes) silence(spare);
+  for (const Crash& crash : news.crashes) silence(crash);
 }
 
 Time VmCheck::check_connections() {
@@ -121,19 +121,20 @@ void VmCheck::sweep() {
 }
 
 // The host's own namespace outlives any process.
-void VmCheck::silence(const Sparing& spare) {
+void VmCheck::silence(const Crash& crash) {
   std::vector<DeadConnections::Beginnings> had;
   std::vector<SocketQuery> words;
   bool has_bytes_left = true;
   bool are_all = false;
   try {
-    if (!is_hosts_) words = territory_.silence(spare, &had);
+    if (!is_hosts_) words = territory_.silence(crash.spare, &had);
     if (!is_hosts_) begin_delivery();
     has_bytes_left = territory_.has_bytes_left();
     are_all = !is_hosts_ && territory_.shows_every_connection();
   } catch (const std::exception& error) {
     log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
   }
+  crash.note.reset();  // a worker that is stopping waits only for the next line
   context_->dead.add(had, are_all, steady_now(), delivering_);
   bool has_carrier = true;
   try {

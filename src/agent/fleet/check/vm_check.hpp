@@ -26,6 +26,11 @@ struct CheckContext {
 
 class VmCheck {
  public:
+  struct Crash {
+    Sparing spare;
+    mutable std::shared_ptr<const void> note;  // dropped once the sockets are reset
+  };
+
   // What has happened since the last step.
   struct News {
     std::set<Address> peers{};           // whose connections are suspect
@@ -33,7 +38,7 @@ class VmCheck {
     Time everything = kNever;            // when all last became so
     Time translated = kNever;            // the host's translations from before then lack a connection
     Time review = kForever;  // when to ask about every idle connection: see SweepPlanner::query_all
-    std::vector<Sparing> crashes{};
+    std::vector<Crash> crashes{};
     bool removed = false;
     Time left_by = kForever;  // if it has just arrived
   };
@@ -51,7 +56,7 @@ class VmCheck {
   Time check_connections();
   void sweep();
   void date_restored_sockets(SocketListing& listing);
-  void silence(const Sparing& spare);
+  void silence(const Crash& crash);
   void begin_delivery();
   Time watch_delivery();
   void end_delivery();
