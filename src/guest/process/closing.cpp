@@ -128,12 +128,7 @@ class LateClose {
  public:
   LateClose() = default;
   ~LateClose() {
-    if (copy_ < 0) return;
-    {
-      const Locked locked(process_lock);
-      set_file_at(copy_, nullptr);
-    }
-    sys(SYS_close, copy_);
+    if (copy_ >= 0) sys(SYS_close, copy_);
   }
   LateClose(const LateClose&) = delete;
   LateClose& operator=(const LateClose&) = delete;
@@ -141,6 +136,7 @@ class LateClose {
   // With process_lock. With no number free at all, the close lingers under that.
   void keep(int descriptor) {
     copy_ = private_copy(descriptor);
+    if (copy_ >= 0) set_file_at(copy_, nullptr);  // or a child that is forked meanwhile could never close it
     if (copy_ < 0) copy_ = static_cast<int>(sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, kStandardNumbers));
   }
 
