@@ -54,7 +54,7 @@ def crash(one, client, server, is_reported):
     next_run = start(server, NEXT_RUN)
     one.agent.send_signal(signal.SIGCONT)
     report and report.wait()
-    until(lambda: client(WAITING) == 0, 20)
+    until(lambda: client(WAITING) == 0, 6)
     one.nw("vm list")
     next_run.communicate(b"\n", 30)
     print(f"{server.name}: {client(WAITING)} connections have no error, and the new program's status is {next_run.returncode}")
