@@ -267,7 +267,7 @@ void work() {
     Succession succession(briefing);
     const Settings& settings = succession.configuration().settings;
     log::start(settings.name, settings.log_level);
-    const BellFoundry bells(std::move(files[5]));
+    if (files[5]) BellFoundry(std::move(files[5])).await();
     worker.emplace(briefing, std::move(succession), files[1].get(), std::move(files[4]));
     worker->run();
   } catch (const std::exception& error) {
