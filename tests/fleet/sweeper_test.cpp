@@ -69,6 +69,7 @@ class Sweeps : public testing::Test {
         scope, listing, [&](const Address&, Time) { return ruling; }, steady_now());
     reset += territory_->carry_out(orders);
     challenged += orders.challenges.size();
+    lag = listing.lag;
     return true;
   }
 
@@ -84,6 +85,7 @@ class Sweeps : public testing::Test {
   std::deque<sockets::Connection> connections;
   size_t reset = 0;
   size_t challenged = 0;
+  Time lag{};  // of the last listing
 
  private:
   std::optional<Territory> territory_;
@@ -274,7 +276,9 @@ TEST_F(Sweeps, OrByAnsweringAPing) {
       deafen(connections[0].server);
       std::this_thread::sleep_for(100ms);
       ruling = lost_since(steady_now() - 50ms);
-      sweep_for(400ms);
+      // They are counted, since a time in which this thread stands still does not count against the peer.
+      // Nor does a sweep whose listing was slow.
+      for (int count = 0; count < 4 && sweep();) count += answers || lag < 40ms ? 1 : 0;
       EXPECT_EQ(reset == 0, answers);
     }
   }
