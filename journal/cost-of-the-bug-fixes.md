@@ -17,6 +17,23 @@ speed, so it does not isolate the fixes. A first series lost its gains to our ou
 | Its p99 over TCP's | 0.92, 0.81, 0.83, 0.85, 0.76, 0.84 | 0.61, 0.67, 0.60, 0.69, 0.60, 0.66 |
 | Its share on rings, and shared MiB | 72 to 82%, 139 to 148 | 99.2 to 99.6%, 411 to 436 |
 
+## From the first fixes (6bafc8f1) to the second (91d5613c)
+
+The commands were the same.
+
+| | 6bafc8f1 | 91d5613c |
+|---|---|---|
+| Larkspur at 40%, gain | 3.21, 3.37, 2.91 | 2.94, 3.14, 3.27 |
+| Its p99 over TCP's | 0.74, 0.75, 0.92 | 1.02, 0.86, 0.70 |
+| Its share on rings, and shared MiB | 100%, 119 to 122 | 99.9 to 100%, 121 to 128 |
+| `large`, gain | 2.86, 2.54, 2.90 | 2.57, 2.74, 2.67 |
+| Its p99 over TCP's | 0.64, 0.70, 0.61 | 0.87, 0.70, 0.63 |
+| Its share on rings, and shared MiB | 99.3 to 99.5%, 410 to 423 | 99.3 to 99.7%, 426 to 440 |
+
+The median gains fell by 2% and 7%, within the earlier commit's own ranges. Neither work has generated code, so the system call that the JVM and Node now make
+for each use of a ring without the backstop is not in these figures, and has not been measured.
+On our own overloaded machine, Larkspur had 98.3 to 98.4% on rings in three runs after [the proof that TCP is empty](bugs/rewriters_bytes_are_overtaken.md), and 92.4% in a fourth. That one was not traced.
+
 ## The tail under migration
 
 [Earlier rounds](figures-of-0.5.0.md) gave the migrating shop a p99 of up to 17 times TCP's, beside other labs. We asked whether that is a lost wake-up or a stall.

@@ -41,3 +41,16 @@ Two runs were made while other work kept the machine at a load of 60 to 90.
 | `placement.homes` | [The test forgot the client's home](status-and-two-homes.md) | It demands both homes. A second model read that change, and found it as strict |
 | `chaos` under ThreadSanitizer | Errors came after 2.004 s. A VM died in a migration, which takes 1.5 s to judge. Its partner's own migration began after 1.49 s, and the lab took 0.48 s over it, of which the agents had 23 ms. The errors came 35 ms after its end. This is read from the timeline, and is [the earlier near miss](chance-in-the-short-chaos-run.md) | None. No agent can reset a VM that is between two hosts. The test will fail again if the lab is that slow |
 | `sockets.changing_hands`, in a run by itself | It read a line that was only half printed, where `PYTHONUNBUFFERED` is set | The number is printed in the same write as its label. A second model read that change, and found it as strict |
+
+## Failures beside the second group of fixes
+
+One whole run and one of the shared phase were made at a load of 40 to 90.
+
+| Test | Cause | Change |
+|---|---|---|
+| The control of `killed_worker_leaves_dead_sockets_answering` | [A new worker waited for the lock on links](bugs/new_worker_waits_for_lock_on_links.md) | Fixed in the product, but for an agent's first worker |
+| The control of `unreported_death_behind_silent_owner_hangs_reader` | Each reply about a missing socket read conntrack's whole table and listed links, and the error waits for the last reply | Fixed in the product. Under load the error took 1.74 to 2.65 s, and now 1.34 to 1.45 s, in 28 runs each |
+| `agent_commands` under AddressSanitizer | [A fix of ours kept a failed worker from ending](bugs/failed_start_is_repeated_for_ever.md) | Fixed in the product |
+| `raw.unharmed` | Two new routines for signal handlers use a vector register | The test allows them, since the kernel saves those registers for a handler |
+| `differential.static` under AddressSanitizer | The program died with no output while gates lay above it, where we take the sanitizer's fixed mappings to have [replaced them](bugs/fixed_mapping_replaces_gate.md) | It has passed since the gates were moved |
+| `Sweeps.OrByAnsweringAPing`, in a run by itself | Not found. It reset a connection although pings were answered, once, and passed 128 repeats | It now counts sweeps in place of 400 ms, which cures only the opposite failure |
