@@ -19,6 +19,7 @@ constexpr int64_t kIpv6Header = 40;
 constexpr int64_t kUdpHeader = 8;
 constexpr int64_t kTcpHeader = 32;  // with timestamps, which Linux uses by default
 constexpr int64_t kMoreInSyn = 8;
+constexpr uint64_t kLargestPacket = 65536;
 
 // Returns what a count has risen by beyond `seen`, and remembers in `ahead` if `seen` was the larger.
 uint64_t excess(int64_t counted, uint64_t seen, int64_t& ahead) {
@@ -55,7 +56,7 @@ TrafficReader::TrafficReader(int netns)
 TrafficReader::Counts TrafficReader::read_counts() {
   Counters of = counters_of_netns(netns_.get());
   const int64_t forwarded = of["IpForwDatagrams"] + of["Ip6OutForwDatagrams"];
-  has_forwarded_ = std::exchange(forwarded_, forwarded) != forwarded;
+  newly_forwarded_ = forwarded - std::exchange(forwarded_, forwarded);
 
   // These count a packet before segmentation offload splits it, and so with one header.
   const int64_t packets = of["IpOutRequests"] + of["Ip6OutRequests"];
@@ -78,9 +79,11 @@ Amount TrafficReader::estimate_unseen(const Counts& now, const Amount& seen) {
   const uint64_t fins = std::min<uint64_t>(now.opened - counts_->opened, segments);
   Amount unseen{static_cast<uint64_t>(static_cast<double>(bytes) * share), segments - fins};
   // The count of bytes includes those that were routed for others. The count of segments does not.
-  if (has_forwarded_) {
+  if (newly_forwarded_ != 0) {
     const uint64_t each = seen.segments != 0 ? seen.bytes / seen.segments : 0;
-    unseen.bytes = std::min(unseen.bytes, unseen.segments * std::max<uint64_t>(each, kUsualSegmentBytes));
+    const uint64_t surely_own = unseen.bytes - std::min(unseen.bytes, newly_forwarded_ * kLargestPacket);
+    unseen.bytes =
+        std::clamp(unseen.segments * std::max<uint64_t>(each, kUsualSegmentBytes), surely_own, unseen.bytes);
   }
   return unseen;
 }

@@ -119,7 +119,7 @@ class TrafficReader {
   int64_t bytes_ahead_ = 0;
   int64_t segments_ahead_ = 0;
   int64_t forwarded_ = 0;                      // packets
-  bool has_forwarded_ = false;                 // since the last reading
+  uint64_t newly_forwarded_ = 0;               // since the last reading
   std::unordered_map<uint64_t, Known> known_;  // by cookie
   bool knows_connections_ = false;             // `known_` is as new as `counts_`
 };

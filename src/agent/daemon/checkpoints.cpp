@@ -96,6 +96,9 @@ Checkpoints::Checkpoints(asio::io_context& loop, Registry& registry, fleet::Cras
 bool Checkpoints::obey(const std::string& command, const json& request, const Respond& respond) {
   const bool is_for_dump = request.value("for_dump", false);
   if (command == "depart") return note_departure(registry_.vm(request.at("name")), is_for_dump), false;
+  if (command == "remove" && request.contains("container") &&
+      request.value("enrolments", json::array()).empty())
+    put_off_.erase(request["container"].get<uint64_t>());
   if (command == "arrive" && is_for_dump) {
     tie_up_loose_ends();
     // It runs on in somebody else's departure.

@@ -27,7 +27,7 @@ class Checkpoints {
               const std::filesystem::path& state_folder, const std::filesystem::path& store,
               std::function<void()> find_vms);
 
-  // False if the command is none of its own. It must see each `depart` first.
+  // False if the command is none of its own. It must see each `depart` and `remove` first.
   bool obey(const std::string& command, const nlohmann::json& request, const Respond& respond);
   // The CNI plugin or a pod's infra container registers a namespace before anything can tell whether a
   // restore follows. If it has an awaited VM's address, that is put off until its first container starts or
