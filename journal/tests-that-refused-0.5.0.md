@@ -54,3 +54,5 @@ One whole run and one of the shared phase were made at a load of 40 to 90.
 | `raw.unharmed` | Two new routines for signal handlers use a vector register | The test allows them, since the kernel saves those registers for a handler |
 | `differential.static` under AddressSanitizer | The program died with no output while gates lay above it, where we take the sanitizer's fixed mappings to have [replaced them](bugs/fixed_mapping_replaces_gate.md) | It has passed since the gates were moved |
 | `Sweeps.OrByAnsweringAPing`, in a run by itself | Not found. It reset a connection although pings were answered, once, and passed 128 repeats | It now counts sweeps in place of 400 ms, which cures only the opposite failure |
+
+The next whole run had the machine to itself. We had raised the channel's layout to version 5, and two scripts that greet the agent by hand still named version 4.
