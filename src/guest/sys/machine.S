@@ -57,6 +57,11 @@ symbol  nearwire_copy
         dec     rdx
         jns     1b
         ret
+// bool nearwire_can_write(void* address)
+symbol  nearwire_can_write
+        lock or byte ptr [rdi], 0
+        mov     eax, 1
+        ret
 // bool nearwire_can_read_counter()
 symbol  nearwire_can_read_counter
         rdtsc

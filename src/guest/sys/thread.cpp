@@ -31,6 +31,7 @@ Thread* renew(Thread& thread) {
   fresh.is_taken = true;
   fresh.number = thread.number;
   fresh.spare_stack = thread.spare_stack;
+  fresh.waits.events = thread.waits.events;
   fresh.older = thread.older;
   fresh.signals.queue = thread.signals.queue;
   fresh.signals.queue.clear();

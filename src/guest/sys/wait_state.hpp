@@ -199,6 +199,12 @@ struct HomeState {
   uint32_t turns;        // since it last told the agent
 };
 
+// For wait/event_buffer.hpp. The next thread to have the record keeps it.
+struct EventMemory {
+  void* start;
+  size_t bytes;
+};
+
 struct WaitState {
   SpinAccount spin;
   YieldAccount yields;
@@ -212,6 +218,7 @@ struct WaitState {
   int last_companion;  // one more than the descriptor, of which the next is known (link/companions.hpp)
   bool has_common_companion;
   uint64_t last_sleep;  // in ticks
+  EventMemory events;
   HeldBells held;
   HomeState home;
   SeatAccount seat;

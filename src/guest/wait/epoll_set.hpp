@@ -106,6 +106,8 @@ void for_each_target(EpollSet& set, bool guests_only, void (*visit)(File&));
 bool align_kernel(Watch& watch);
 // For an edge that the guest owes, on a watch that is now the kernel's.
 void have_kernel_raise_edge(Watch& watch);
+// For an event of the kernel's that could not be given to the program.
+[[gnu::cold]] void raise_again(EpollSet& set, epoll_event event);
 // Whether the kernel's registration may say more than the watch does, to save system calls.
 inline bool may_lag(const Watch& watch) {
   return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;

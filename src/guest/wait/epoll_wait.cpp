@@ -32,7 +32,7 @@ class Wait {
   // `received` is how many entries a direct call has already put in the array.
   long run(uint32_t received) {
     const uint64_t entered_at = set_.scanned_at;
-    if (received > 0) kernel_.sift(received);
+    if (received > 0) kernel_.sift(kernel_.array(), received);
     long result = 0;
     uint32_t rounds_cut_short = 0;
     Moves moves;
@@ -127,7 +127,6 @@ class Wait {
     const long rings = report_ready_list(set_, {array + kernels, array + kernel_.capacity()});
     const auto count = static_cast<uint32_t>(kernels + std::max(rings, 0L));
     if (kernels > 0 && rings > 0) put_first(array, kernels, count);
-    kernel_.restore_array(count);
     return count > 0 ? count : rings;
   }
 

@@ -4,12 +4,13 @@
 #include "guest/link/hang_up.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/cold_turn.hpp"
+#include "guest/wait/event_buffer.hpp"
 #include "guest/wait/masked_sleep.hpp"
 #include "guest/wait/set_sleep.hpp"
 
 namespace nearwire::guest {
 
-// Has the kernel write into the program's array, and leaves there only what is the kernel's to report. Its
+// Asks the kernel, and puts in the program's array only what is the kernel's to report. Its
 // functions need the set's lock, and let go of it while they sleep.
 class KernelEvents {
  public:
@@ -37,20 +38,19 @@ class KernelEvents {
                                                : ask_apart(timeout);
       result = received < 0 ? received : result + received;
       if (received < 0 || !bells_filled_it_ || count_ > 0) break;
-      restore_array(0);
     }
     set_.kernel_asked_at = ticks_now();
     return result;
   }
 
   // Takes the bells and the events of the guest's watches out of the entries that the kernel has just
-  // written.
-  void sift(uint32_t received) {
+  // written, and gives the program the rest. False if there are some, and its array takes none.
+  bool sift(epoll_event* entries, uint32_t received) {
     ++set_.batches;
-    written_ = received;
+    uint32_t kept = 0;
     uint32_t bells = 0;
     RungBells rung;  // heard last, since that may let go of the lock
-    for (epoll_event event : std::span(array(), received)) {
+    for (epoll_event event : std::span(entries, received)) {
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
         if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
         if (tag.index() == Tag::kHangUp) note_hang_up();
@@ -59,20 +59,15 @@ class KernelEvents {
           was_cut_short_ = false;
         ++bells;
       } else if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) {
-        array()[count_++] = event;
+        entries[kept++] = event;
       }
     }
+    count_ = kept > 0 ? deliver_events(set_, {entries, kept}, array()) : 0;
     set_.kernel_is_due |= bells < received;
     bells_filled_it_ = was_cut_short_ && bells > 0;
     if (set_.unscanned_count > 0) rung.hear(set_);
     if (set_.is_evicting) end_eviction_if_done(set_);
-  }
-
-  // Puts back what the first few entries past `used` had before the kernel wrote there.
-  void restore_array(uint32_t used) {
-    for (uint32_t index = used; index < written_ && index < saved_count_; ++index)
-      array()[index] = saved_[index];
-    written_ = 0;
+    return count_ > 0 || kept == 0;
   }
 
   // See Precedence.
@@ -139,17 +134,15 @@ class KernelEvents {
     const uint32_t room = capacity() - count_listed((capacity() + set_.turns % 2) / 2);
     if (room == 0) return set_.kernel_is_due = true, 0;
     const int epoll = set_.descriptor;
-    saved_count_ = std::min<uint32_t>(room, std::size(saved_));
-    if (!copy(saved_, array(), saved_count_ * sizeof(epoll_event))) saved_count_ = 0;
+    const std::span entries = buffer_.stand_in_for({array(), room}, set_, thread_);
     suspects_removed_ = set_.suspects_removed;
     if (unlocks) set_.lock.unlock();
-    const long received = call_kernel(epoll, array(), room, timeout);
+    const long received = call_kernel(epoll, entries.data(), entries.size(), timeout);
     if (unlocks) set_.lock.lock();
     if (received == -EBADF && set_.descriptor != epoll) return 1;  // another thread has closed that one
     if (received <= 0) return received;
-    set_.kernel_is_due = was_cut_short_ = received == room;
-    sift(static_cast<uint32_t>(received));
-    return received;
+    set_.kernel_is_due = was_cut_short_ = received == std::ssize(entries);
+    return sift(entries.data(), static_cast<uint32_t>(received)) ? received : -EFAULT;
   }
 
   [[nodiscard]] uint32_t count_listed(uint32_t most) const {
@@ -164,14 +157,12 @@ class KernelEvents {
   Thread& thread_;
   Precedence precedence_;
   uint32_t count_ = 0;
-  uint32_t written_ = 0;  // entries, by the kernel's last answer
-  uint32_t saved_count_ = 0;
   uint32_t suspects_removed_ =
       0;  // the set's count when the kernel was asked. A direct call does not know it
   bool was_cut_short_ = false;
   bool has_heard_eviction_ = false;  // in this `ask`
   bool bells_filled_it_ = false;
-  epoll_event saved_[4];
+  EventBuffer buffer_;
 };
 
 }  // namespace nearwire::guest

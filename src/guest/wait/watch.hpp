@@ -66,6 +66,7 @@ template <IndexLink Watch::*kLink, auto kKey>
 class WatchIndex {
  public:
   [[nodiscard]] Watch* chain_of(uint64_t key) { return bucket_of(key); }
+  [[nodiscard]] uint32_t count() const { return count_; }
 
   void add(Watch& watch) {
     if (++count_ > 2 * buckets().size()) grow();

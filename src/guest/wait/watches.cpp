@@ -221,6 +221,18 @@ void have_kernel_raise_edge(Watch& watch) {
     tell_kernel(watch, EPOLL_CTL_MOD);
 }
 
+void raise_again(EpollSet& set, epoll_event event) {
+  if (has_changed_elsewhere(set)) return;
+  for (Watch* watch = set.by_data.chain_of(event.data.u64); watch != nullptr; watch = watch->by_data.next) {
+    if (watch->data != event.data.u64 || watch->is_guests || (watch->events & (EPOLLET | EPOLLONESHOT)) == 0)
+      continue;
+    if (watch->target != nullptr ? !is_named(*watch) : current_descriptor(*watch) < 0) continue;
+    const bool is_exclusive = (watch->events & EPOLLEXCLUSIVE) != 0;  // which cannot be changed
+    if (!is_exclusive || tell_kernel(*watch, EPOLL_CTL_DEL) == 0)
+      tell_kernel(*watch, is_exclusive ? EPOLL_CTL_ADD : EPOLL_CTL_MOD);
+  }
+}
+
 bool align_kernel(Watch& watch) {
   const bool is_off = watch.shot == Shot::kFired || watch.shot == Shot::kRemoved;
   if (is_off && watch.kernel_events == 0) return true;

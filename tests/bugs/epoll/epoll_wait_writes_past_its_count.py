@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `epoll_wait` can overwrite entries of the program's array beyond the count that it returns.
-# Harm: results
-# Rank: 1
-# Why: The kernel writes Nearwire's bells into the program's array.
+# Status: fixed
 """epoll_wait changes entries of its array past the count that it returns, if that count is four or more.
 
 Control: the socket is not in the set.
