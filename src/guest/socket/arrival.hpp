@@ -1,7 +1,7 @@
-// When a socket last got ring bytes, for TCP_INFO.
+// When a socket last got ring bytes, for TCP_INFO, and when its peer ended, for the order of events.
 #pragma once
 
-#include "guest/socket/socket.hpp"
+#include "guest/socket/joining.hpp"
 
 namespace nearwire::guest {
 
@@ -18,6 +18,29 @@ inline int64_t last_arrival(const Socket& socket, const channel::Ring& incoming)
   const uint64_t now = ticks_now();
   const int64_t seen_at = rough_time_of(has_unread(incoming) ? now : socket.kernel_news.last_upkeep(now));
   return (std::max(socket.read_at, seen_at) & ~kMarkBits) | (stamp & kMarkBits);
+}
+
+// The stamp of an end leaves out so many of the counter's bits. It comes round after about half an hour.
+inline constexpr int kEndStampShift = 10;
+
+// Before a close or a shutdown seals the rings.
+inline void stamp_end(const Socket& socket) {
+  if (!socket.is(State::kRing)) return;
+  channel::Tenancy& own = own_tenancy(socket);
+  own.ended_at.store_release(static_cast<uint32_t>(to_counter(ticks_now()) >> kEndStampShift));
+  own.state.fetch_or(channel::Tenancy::kHasEnded);
+}
+
+// The tick at which the peer did so, rounded up, or 0.
+inline uint64_t peers_end(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return socket.peer_ended_at;
+  if (!channel::Tail{socket.incoming(*slot).tail.load()}.sealed() || socket.mapping->joins_two_kernels) return 0;
+  const channel::Tenancy& peers = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
+  if ((peers.state.load() & channel::Tenancy::kHasEnded) == 0) return 0;
+  const uint32_t stamp = peers.ended_at.load();
+  const uint64_t soon = (to_counter(ticks_now()) >> kEndStampShift) + 1;
+  return from_counter((soon + 1 - static_cast<uint32_t>(soon - stamp)) << kEndStampShift);
 }
 
 }  // namespace nearwire::guest

@@ -114,6 +114,7 @@ void let_go_of_slot(Socket& socket) {
   if (socket.saved.load() != nullptr) count_move();
   note_leaving(socket);
   socket.read_at = last_arrival(socket, incoming_of(socket));
+  socket.peer_ended_at = peers_end(socket);
   socket.written_at =
       std::max(socket.written_at, rough_time_of(stamp_of(socket.outgoing(*socket.slot.load()))));
   // First, since `finish_leaving` comes here again only while the socket has its slot.
@@ -343,6 +344,7 @@ void end_rings_and_save(Socket& socket) {
 void end_rings_before_shutdown(Socket& socket) {
   if (socket.slot.load() != nullptr) InTurn{socket, socket.out.turn};
   const Locked locked(process_lock);
+  stamp_end(socket);
   bar_from_rings(socket, socket.barrier != wire::Reason::kNone ? socket.barrier : wire::Reason::kClosing);
   if (!has_unread_in_ring(socket)) return;
   const InTurn turn(socket, socket.out.turn);
@@ -476,6 +478,7 @@ void close_socket(Socket& socket) {
   if (is_lent(socket)) socket.users.fetch_add(1);
   const InBothTurns turns(socket);
   if (socket.is(State::kRing)) {
+    stamp_end(socket);
     seal_rings(socket);
     match_options_to_ring(socket);
     if (socket.holders.may_be_shared()) ask_for_reset_on_close(socket);

@@ -100,6 +100,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->in.ring_bytes = socket->out.ring_bytes = socket->tcp_under_way = 0;
   socket->in.ring_calls = socket->out.ring_calls = 0;
   socket->read_at = socket->written_at = 0;
+  socket->peer_ended_at = 0;
   socket->in.nonblocking = false;
   socket->facts.store_release(0);
   socket->barrier = wire::Reason::kNone;

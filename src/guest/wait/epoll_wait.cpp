@@ -127,6 +127,7 @@ class Wait {
     const long rings = report_ready_list(set_, {array + kernels, array + kernel_.capacity()});
     const auto count = static_cast<uint32_t>(kernels + std::max(rings, 0L));
     if (kernels > 0 && rings > 0) put_first(array, kernels, count);
+    if (kernel_.has_end() && count > 1) put_ends_in_order(set_, {array, count});
     return count > 0 ? count : rings;
   }
 

@@ -4,6 +4,7 @@
 #include "guest/link/hang_up.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/cold_turn.hpp"
+#include "guest/wait/end_order.hpp"
 #include "guest/wait/event_buffer.hpp"
 #include "guest/wait/masked_sleep.hpp"
 #include "guest/wait/set_sleep.hpp"
@@ -22,6 +23,8 @@ class KernelEvents {
   [[nodiscard]] uint32_t count() const { return count_; }
   // Whether the kernel may have had more than it could give.
   [[nodiscard]] bool was_cut_short() const { return was_cut_short_; }
+  // Whether it has reported a socket for end_order.hpp.
+  [[nodiscard]] bool has_end() const { return has_end_; }
 
   // There must be none in the array yet. Returns how many entries the kernel gave, or an error.
   long ask(int64_t timeout) {
@@ -58,8 +61,9 @@ class KernelEvents {
         if (tag.index() == Tag::kEviction && std::exchange(has_heard_eviction_, true) && received == 1)
           was_cut_short_ = false;
         ++bells;
-      } else if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) {
-        entries[kept++] = event;
+      } else {
+        has_end_ = has_end_ || has_stamped_end(set_, event.data.u64);
+        if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) entries[kept++] = event;
       }
     }
     count_ = kept > 0 ? deliver_events(set_, {entries, kept}, array()) : 0;
@@ -162,6 +166,7 @@ class KernelEvents {
   bool was_cut_short_ = false;
   bool has_heard_eviction_ = false;  // in this `ask`
   bool bells_filled_it_ = false;
+  bool has_end_ = false;
   EventBuffer buffer_;
 };
 

@@ -142,11 +142,13 @@ struct Tenancy {
   static constexpr uint32_t kIsInCall = 1 << 28;
   // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
   static constexpr uint32_t kAwaitsRoom = 256;
+  static constexpr uint32_t kHasEnded = 1 << 30;  // guest: it has set `ended_at`
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
   uint64_t cookie;             // SO_COOKIE of the socket. Set by the agent
   uint16_t ports[2];           // agent: the socket's own port and its peer's
+  Atomic<uint32_t> ended_at;   // guest: when it closed or shut down. It only orders the peer's events
   uint64_t proof;              // agent: lets its successor check that an agent wrote the rest
 };
 
@@ -243,7 +245,7 @@ inline bool are_sent_bytes_safe(const Channel& channel, uint32_t slot, uint32_t 
          !has_unread(channel.slots[slot].ring[1 - side]);
 }
 
-static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64);
+static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(Tenancy) == 32);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
 static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);
 

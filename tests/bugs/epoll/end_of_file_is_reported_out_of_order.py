@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: One epoll wait lists a connection's bytes before another connection's earlier end of file.
-# Harm: results
-# Rank: 3
-# Why: The kernel's events have no time of arrival, so they follow those of the rings.
+# Status: fixed
 """A peer closes one connection, and then writes to another. One epoll wait reports both, but the bytes come first, where the
 kernel has the end of file first. `control` writes to the first connection in place of the close.
 """
