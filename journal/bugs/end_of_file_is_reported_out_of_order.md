@@ -7,7 +7,9 @@ No event was late or missing, and a thread that was already asleep got the kerne
 
 **Cause.** Ring bytes are listed by the time of their arrival. An end of file comes from the kernel with no such time, and is listed as it is found.
 
-**Not fixed.** TCP promises no order between connections. Listing the kernel's events first would put them ahead of earlier ring bytes, such as a last command before a close.
-A close could stamp its ring, but that was not tried.
+**Fix.** A close, a shutdown or an exit stamps its slot, in four bytes that were padding. A wait that hears of such a socket moves it ahead of the events whose news came later.
+It only reorders what the wait returns anyway, so a false stamp cannot lose an event.
 
-**Test.** `tests/bugs/epoll/end_of_file_is_reported_out_of_order.py` is expected to fail.
+**What remains.** A peer that is killed leaves no stamp, and nor does one with an older library or under another kernel. An array that is too small for both events may get the bytes first.
+
+**Test.** `tests/bugs/epoll/end_of_file_is_reported_out_of_order.py`.

@@ -4,10 +4,13 @@
 
 **How it showed.** With four or more events, entries past the count hold bells or events that the guest took out.
 
-**Cause.** The kernel writes into the program's array, and the guest puts back only its first four entries.
+**Cause.** The kernel wrote into the program's array, and the guest put back only its first four entries.
 
-**Fix.** None, and the bug is open. Saving the whole array copies up to 120 KB at each of Redis's waits. A buffer of the guest's own loses
-edges to an array that is partly bad, which is worse, and cannot help a wait that began on the direct path. No program that we know reads
-past the count.
+**Fix.** The kernel writes into a buffer of the guest's. Saving the whole array instead would have copied up to 120 KB at each of Redis's waits.
+A buffer could lose edges to an array that is partly bad. So the guest first touches each page that events could reach, and asks only for as many as fit.
+If the array goes bad during the sleep, it raises the refused edges again. It cannot do that in a set that another process has changed.
 
-**Test.** `tests/bugs/epoll/epoll_wait_writes_past_its_count.py`.
+**What remains.** A wait that began on the direct path is the program's own call. If another thread gives the set its first ring during that wait, a bell can still land past the count.
+Preventing that would take every wait of every program off the direct path. This is reasoned, and has not been shown.
+
+**Test.** `tests/bugs/epoll/epoll_wait_writes_past_its_count.py` and `large_epoll_array_changes_past_its_count.py`.

@@ -6,8 +6,9 @@
 
 **Cause.** The kernel makes every descriptor at the lowest free number.
 
-**Fix.** None, and the bug is open. [Numbers 0 to 2 are protected](../private-descriptors.md#the-lowest-number) by making the two wait
-for each other. Doing so for all would hold the guest up behind every `open` that sleeps. Any library's thread has the same effect on a
-program.
+**Fix.** The guest and the program [already took turns](../private-descriptors.md#the-lowest-number), but the guest moved its new descriptor only off 0, 1 and 2.
+It now moves it far above the program's numbers before its turn ends. `epoll_create` and an `accept` that cannot sleep take turns too.
+
+**What remains.** A blocking `accept` takes no turn. The descriptors that the guest makes while it wraps, unwraps or takes a socket stay low, since moving a socket drops the process's locks on it.
 
 **Test.** `tests/bugs/descriptors/guest_holds_lowest_number_for_a_moment.py`.

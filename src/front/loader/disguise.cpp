@@ -181,7 +181,7 @@ void start_disguise(int program, std::span<const std::byte> auxiliary_vector) {
   sys(SYS_fstat, program, &program_status);
   programs_vector = auxiliary_vector;
   const guest::Locked locked(guest::process_lock);
-  guest::program_file = guest::private_copy(program);
+  guest::keep_program_file(program);
 }
 
 bool takes_path(long number) {
@@ -194,7 +194,13 @@ std::optional<long> disguise(const guest::Call& call) {
   if (!takes_path(call.number)) return {};
   const std::string_view path =
       text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]), can_copy);
-  if (follows_link(call) && names_own("exe", path, call)) return make_on_own_file(call);
+  if (follows_link(call) && names_own("exe", path, call)) {
+    for (;;) {
+      const int kept = guest::program_file;  // which another thread may move
+      const long result = make_on_own_file(call);
+      if (result != -ENOENT || guest::program_file == kept) return result;
+    }
+  }
   if ((call.number == SYS_open || call.number == SYS_openat) && names_own("auxv", path, call))
     return open_own_vector(call);
   return {};

@@ -62,7 +62,7 @@ long receive_with_descriptors(msghdr& header) {
     size = sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   }
   if (size <= 0) return size;
-  for (int& descriptor : descriptors_in(header)) descriptor = static_cast<int>(taking.move_aside(descriptor));
+  for (int& descriptor : descriptors_in(header)) descriptor = static_cast<int>(taking.move_far(descriptor));
   return size;
 }
 

@@ -14,6 +14,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/showing.hpp"
 #include "guest/process/vfork.hpp"
+#include "guest/socket/arrival.hpp"
 #include "guest/socket/idle_child.hpp"
 #include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
@@ -203,7 +204,7 @@ void before_exit() {
   // A peer's later bytes then meet the kernel's FIN, and are not taken for bytes that this process died on.
   // The other holders get their last chance of proof.
   for (Socket& socket : sockets) {
-    if (is_connection(socket)) end_rings(socket);
+    if (is_connection(socket)) stamp_end(socket), end_rings(socket);
   }
 }
 

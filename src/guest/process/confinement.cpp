@@ -9,6 +9,7 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
+#include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/idle_child.hpp"
@@ -107,11 +108,13 @@ long limit_resource(const Call& call) {
   constexpr rlim_t kFewestDescriptors = 4;
   const long* arg = call.number == SYS_prlimit64 ? call.arg + 1 : call.arg;
   rlimit limit{};
-  if (static_cast<int>(arg[0]) != RLIMIT_NOFILE || arg[1] == 0 || sockets.count() == 0 ||
+  if (static_cast<int>(arg[0]) != RLIMIT_NOFILE || arg[1] == 0 ||
+      (sockets.count() == 0 && program_file < 0) ||
       !copy_from_outside(&limit, pointer<void>(arg[1]), sizeof limit))
     return kPass;
-  if (limit.rlim_cur < kFewestDescriptors) before_losing_agent();
-  if (in_vfork_child(front::this_thread())) before_childs_hard_limit(limit.rlim_max);
+  if (limit.rlim_cur < kFewestDescriptors && sockets.count() != 0) before_losing_agent();
+  if (!in_vfork_child(front::this_thread())) return change_descriptor_limit(call);
+  if (sockets.count() != 0) before_childs_hard_limit(limit.rlim_max);
   return pass_without_restart(call);
 }
 

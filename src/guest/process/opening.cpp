@@ -136,13 +136,18 @@ bool returns_descriptor(const Call& call) {
 // Programs size their tables by the numbers that they expect. The guest's next descriptors lie higher, if the
 // limit allows. The loader could not open its file again.
 void keep_clear_of(long lowest_free) {
-  if (!is_in_headroom(lowest_free)) return;
+  const auto must_give_way = [=] {
+    return is_in_headroom(lowest_free) || is_near_those_above_limit(lowest_free);
+  };
+  if (!must_give_way() && !is_near_program_file(lowest_free)) return;
   const Locked locked(process_lock);
-  if (!is_in_headroom(lowest_free)) return;
-  const int kept = std::exchange(program_file, -1);
-  give_up_descriptors(-1);
-  program_file = kept;
-  forget_headroom();
+  if (must_give_way()) {
+    const int kept = std::exchange(program_file, -1);
+    give_up_descriptors(-1);
+    program_file = kept;
+    forget_headroom();
+  }
+  if (is_near_program_file(lowest_free)) move_program_file();
 }
 
 }  // namespace
@@ -183,6 +188,14 @@ void make_room_for_descriptors(size_t count) {
   if (count_private_under_limit() > 0 && !has_free_numbers(count)) give_up_descriptors(-1);
 }
 
+long change_descriptor_limit(const Call& call) {
+  rlimit old{};
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &old);
+  const long result = make(call);
+  if (const long last = word(old.rlim_cur) - 1; result == 0 && has_program_reached(last)) keep_clear_of(last);
+  return result;
+}
+
 void make_room_for_one_descriptor() {
   if (may_be_at_limit())
     make_descriptors({}, [](const Call&) { return has_free_number() ? kPass : -EMFILE; });
@@ -202,7 +215,10 @@ long open_socket(const Call& call) {
 
 // A listener that came from another program is followed from its first connection on.
 long accept_socket(const Call& call) {
-  return follow_accepted(make_descriptors(call, front::block), static_cast<int>(call.arg[0]));
+  const Socket* listener = socket_at(call.arg[0]);
+  const bool may_sleep = listener == nullptr || !listener->in.nonblocking;
+  return follow_accepted(may_sleep ? make_descriptors(call, front::block) : make_descriptors(call),
+                         static_cast<int>(call.arg[0]));
 }
 
 long follow_accepted(long descriptor, int listening) {
@@ -220,7 +236,7 @@ long follow_accepted(long descriptor, int listening) {
 }
 
 long open_epoll_set(const Call& call) {
-  const long descriptor = make_descriptors(call, make);
+  const long descriptor = make_descriptors(call, in_programs_turn<make>);
   if (descriptor < 0) return descriptor;
   const Locked locked(process_lock);
   const bool wanted = process_barrier() == Reason::kNone && make_room_in_table(static_cast<int>(descriptor));

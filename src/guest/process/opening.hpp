@@ -20,6 +20,8 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&));
 void make_room_for_descriptors(size_t count);
 // Before a call that may make one, and cannot be made again.
 void make_room_for_one_descriptor();
+// setrlimit or prlimit64. The very next number of a program that was at its limit may be one of the guest's.
+long change_descriptor_limit(const Call& call);
 
 // Follows a TCP socket, which the process may hold already. Null if it is none, or cannot be followed.
 Socket* adopt_socket(int descriptor);

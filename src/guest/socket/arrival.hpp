@@ -35,7 +35,8 @@ inline void stamp_end(const Socket& socket) {
 inline uint64_t peers_end(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return socket.peer_ended_at;
-  if (!channel::Tail{socket.incoming(*slot).tail.load()}.sealed() || socket.mapping->joins_two_kernels) return 0;
+  if (!channel::Tail{socket.incoming(*slot).tail.load()}.sealed() || socket.mapping->joins_two_kernels)
+    return 0;
   const channel::Tenancy& peers = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
   if ((peers.state.load() & channel::Tenancy::kHasEnded) == 0) return 0;
   const uint32_t stamp = peers.ended_at.load();

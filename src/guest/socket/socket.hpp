@@ -165,7 +165,7 @@ struct alignas(64) Socket : File {
   uint32_t slots_taken_before;  // the process's count of slots, just after it took this one. See joining.cpp
   uint64_t tcp_under_way;       // bytes that slow calls may yet send. Under the sending turn
   int64_t read_at;              // rough_now at the last read that left ring bytes behind
-  int64_t written_at;  // the same for a write behind unread bytes, which the ring's stamp does not show
+  int64_t written_at;      // the same for a write behind unread bytes, which the ring's stamp does not show
   uint64_t peer_ended_at;  // `peers_end`, as of when it left its last slot
   Atomic<SavedBytes*> saved;  // set under process_lock, and dropped under both turns too
   // 0 unless it is in doubt (lost_bytes.hpp). Then 1 more than tcpi_bytes_acked can be with no later byte.

@@ -167,7 +167,7 @@ class Pipe final : public Transfer {
     {
       const GuestTakesNumbers taking;
       if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
-      for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
+      for (int& end : ends) end = static_cast<int>(taking.move_far(end));
     }
     // A pipe with no reader must not kill this holder before the splice is called off.
     const BlockingSignals blocking(signal_bit(SIGPIPE));

@@ -30,6 +30,11 @@ Atomic<long> highest_made;  // of the program's descriptors, as far as the guest
 Atomic<long> limit_above_private;
 // kHeadroom below those that the guest has taken under the soft limit since it last gave way, or 0.
 Atomic<long> start_of_headroom;
+// Likewise the lowest soft limit above which it has taken any.
+Atomic<long> limit_below_private;
+// Where the last brief copy came from, and the lowest number that it could have got.
+Atomic<long> brief_from;
+Atomic<long> brief_to;
 
 long soft_limit() {
   rlimit limits{};
@@ -48,23 +53,29 @@ long copy_above_soft_limit(int descriptor, const rlimit& limits) {
   // Another process has set the limit in between.
   if (displaced.rlim_cur != raised.rlim_cur || displaced.rlim_max != raised.rlim_max)
     sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &displaced, nullptr);
+  const auto soft = static_cast<long>(limits.rlim_cur);
+  if (const long lowest = limit_below_private.load(); copy >= 0 && (lowest == 0 || soft < lowest))
+    limit_below_private.store(soft);
   return copy;
 }
 
-// A free number further down may be a mere hole, and the guest would have to give way again at once.
-bool has_program_reached(long number) {
-  return !is_a(File::Kind::kPrivate, number) && sys(SYS_fcntl, number, F_GETFD) >= 0;
+rlim_t top_for_private(long lowest_free, rlim_t soft) {
+  const long in_use = std::max({long{limit}, lowest_free, highest_made.load()});
+  return std::min(soft, std::max<rlim_t>(kUsualTop, 4 * in_use));
 }
 
-// `descriptor` shows how far up the program has come, since it is as a rule the lowest number that was free.
+// The number that `descriptor` was made with shows how far up the program has come, since it is as a rule the
+// lowest that was free.
 long copy_below_soft_limit(int descriptor, rlim_t soft) {
   if (soft < kLeastLimit) return -1;
-  const long in_use = std::max({long{limit}, long{descriptor}, highest_made.load()});
-  const rlim_t top = std::min(soft, std::max<rlim_t>(kUsualTop, 4 * in_use));
+  const bool was_moved = brief_to.load() != 0 && descriptor >= brief_to.load() &&
+                         file_at(descriptor) == nullptr && !has_program_reached(brief_to.load() - kHeadroom);
+  const long made_with = was_moved ? brief_from.load() : descriptor;
+  const rlim_t top = top_for_private(made_with, soft);
   for (const rlim_t band : {std::min(top / 8, kMostPrivate), top / 2}) {
     const auto first = static_cast<long>(top - band);
     if (band == top / 2 && has_program_reached(first - kHeadroom)) break;
-    const bool has_headroom = is_a(File::Kind::kPrivate, descriptor) || descriptor + kHeadroom <= first;
+    const bool has_headroom = is_a(File::Kind::kPrivate, descriptor) || made_with + kHeadroom <= first;
     const long copy = has_headroom ? sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, first) : -1;
     if (copy < 0) continue;
     if (!is_in_headroom(first - kHeadroom)) start_of_headroom.store(first - kHeadroom);
@@ -84,18 +95,7 @@ long copy_out_of_the_way(int descriptor) {
   return copy >= 0 ? copy : copy_below_soft_limit(descriptor, limits.rlim_cur);
 }
 
-}  // namespace
-
-int descriptor_limit() {
-  return limit;
-}
-
-void raise_descriptor_limit(int descriptor) {
-  limit = std::max(limit, std::min(descriptor + 1, kMaxDescriptors));
-}
-
-int private_copy(int descriptor) {
-  const long result = copy_out_of_the_way(descriptor);
+int enter_as_private(long result) {
   if (result < 0) return -1;
   const int placed = static_cast<int>(result);
   if (!make_room_in_table(placed)) {
@@ -106,6 +106,48 @@ int private_copy(int descriptor) {
   lowest_private = std::min(lowest_private, placed);
   highest_private = std::max(highest_private, placed);
   return placed;
+}
+
+}  // namespace
+
+int descriptor_limit() {
+  return limit;
+}
+
+void raise_descriptor_limit(int descriptor) {
+  limit = std::max(limit, std::min(descriptor + 1, kMaxDescriptors));
+}
+
+long brief_copy(int descriptor) {
+  constexpr long kMostAtOnce = 16;
+  const long first = static_cast<long>(top_for_private(descriptor, soft_limit())) - kMostAtOnce;
+  brief_from.store(descriptor);
+  if (descriptor >= first) return -1;
+  brief_to.store(first);
+  return sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, first);
+}
+
+int private_copy(int descriptor) {
+  return enter_as_private(copy_out_of_the_way(descriptor));
+}
+
+// It moves by itself, so the others need not give way for it.
+void keep_program_file(int descriptor) {
+  program_file = private_copy(descriptor);
+  forget_headroom();
+}
+
+// At the highest number of all it is never skipped, and EMFILE has it given up.
+void move_program_file() {
+  const long soft = soft_limit();
+  long wanted = std::min(soft - 1, 4L * program_file);
+  while (wanted > program_file && is_a(File::Kind::kPrivate, wanted)) --wanted;
+  if (wanted <= program_file) return;
+  int other = enter_as_private(sys(SYS_fcntl, program_file, F_DUPFD_CLOEXEC, wanted));
+  if (other < 0) return;
+  limit_above_private.store(soft);
+  other = __atomic_exchange_n(&program_file, other, __ATOMIC_SEQ_CST);
+  close_private(other);
 }
 
 int make_private(long descriptor) {
@@ -123,6 +165,7 @@ void make_room_for_private(int open) {
   const long copy = copy_out_of_the_way(open);
   has_room = copy >= 0;
   if (has_room) sys(SYS_close, copy);
+  limit_below_private.store(0);
 }
 
 void close_private(int& descriptor) {
@@ -155,12 +198,27 @@ void note_programs_descriptor(long descriptor) {
   if (descriptor > highest_made.load()) highest_made.store_release(descriptor);
 }
 
+// A free number further down may be a mere hole, and the guest would have to give way again at once.
+bool has_program_reached(long number) {
+  return !is_a(File::Kind::kPrivate, number) && sys(SYS_fcntl, number, F_GETFD) >= 0;
+}
+
 bool is_in_headroom(long descriptor) {
   const long start = start_of_headroom.load();
   return start != 0 && descriptor >= start;
 }
 
+bool is_near_program_file(long descriptor) {
+  return program_file >= 0 && descriptor + kHeadroom >= program_file;
+}
+
+bool is_near_those_above_limit(long descriptor) {
+  const long lowest = limit_below_private.load();
+  return lowest != 0 && descriptor + kHeadroom >= lowest && soft_limit() > lowest;
+}
+
 void forget_headroom() {
+  limit_below_private.store(0);
   start_of_headroom.store(0);
 }
 

@@ -16,14 +16,21 @@ uint32_t private_attempts();
 
 // For each descriptor that the program gets.
 void note_programs_descriptor(long descriptor);
+bool has_program_reached(long number);
 // Whether a program that has come this far is about to skip the guest's numbers, or has done so.
 bool is_in_headroom(long descriptor);
+// The same for `program_file`, and for those that were above the limit, which may have risen since.
+bool is_near_program_file(long descriptor);
+bool is_near_those_above_limit(long descriptor);
 // False if the guest's own descriptors are sure to leave the program room for hundreds more.
 bool may_be_near_limit();
 // False if they are sure to leave it one. It costs a system call at most.
 bool may_be_at_limit();
 // Makes a descriptor to find out.
 bool has_free_number();
+// For one that the guest has just made, and will soon close or make private. Returns a close-on-exec copy far
+// above the program's numbers, or less than 0.
+long brief_copy(int descriptor);
 
 // The rest need process_lock.
 
@@ -40,6 +47,10 @@ int make_private(long descriptor);
 void make_room_for_private(int open);
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
+// Makes `program_file`, before any other.
+void keep_program_file(int descriptor);
+// Moves it up, if the limit allows.
+void move_program_file();
 // Once the guest has given way. Any descriptor that it could not give up no longer counts.
 void forget_headroom();
 // How many of the guest's own lie under the soft limit.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "guest/sys/descriptors.hpp"
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
@@ -61,6 +62,14 @@ GuestTakesNumbers::GuestTakesNumbers() : is_counted_(shares_table()) {
 
 GuestTakesNumbers::~GuestTakesNumbers() {
   if (is_counted_) guests_calls.fetch_sub(1);
+}
+
+long GuestTakesNumbers::move_far(long descriptor) const {
+  if (!is_counted_ || descriptor < 0) return descriptor;
+  const long moved = brief_copy(static_cast<int>(descriptor));
+  if (moved < 0) return move_aside(descriptor);
+  sys(SYS_close, descriptor);
+  return moved;
 }
 
 long GuestTakesNumbers::move_aside(long descriptor) const {

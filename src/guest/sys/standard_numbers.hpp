@@ -1,5 +1,5 @@
-// Descriptors 0, 1 and 2. A program replaces one by closing it and opening a file, and counts on getting the
-// lowest free number. So does every descriptor that the guest makes, in any thread. The two therefore take
+// A program counts on getting the lowest free number, as when it replaces descriptor 0, 1 or 2 by closing it
+// and opening a file. So does every descriptor that the guest makes, in any thread. The two therefore take
 // turns, and the guest moves its own out of the way before the program goes on.
 #pragma once
 
@@ -21,7 +21,7 @@ class ProgramTakesNumber {
   bool is_counted_;
 };
 
-// Around a call of the guest's that does, and the descriptor's close or `move_aside`. It must wait for
+// Around a call of the guest's that does, and the descriptor's close or move. It must wait for
 // nothing meanwhile. A descriptor that is closed within it keeps no number at all from the program.
 class GuestTakesNumbers {
  public:
@@ -30,7 +30,10 @@ class GuestTakesNumbers {
   GuestTakesNumbers(const GuestTakesNumbers&) = delete;
   GuestTakesNumbers& operator=(const GuestTakesNumbers&) = delete;
 
-  // Returns the descriptor's new number. With none to spare it keeps the old one. Passes an error on.
+  // Returns the descriptor's new number, far above the program's. With none to spare there, it does as the
+  // next. Both pass an error on.
+  [[nodiscard]] long move_far(long descriptor) const;
+  // Moves it only off 0, 1 and 2, if a number is free. A move drops the process's locks on the file.
   [[nodiscard]] long move_aside(long descriptor) const;
 
  private:
@@ -41,7 +44,7 @@ class GuestTakesNumbers {
 template <typename... Arguments>
 long open_own(long number, Arguments... arguments) {
   const GuestTakesNumbers taking;
-  return taking.move_aside(sys(number, arguments...));
+  return taking.move_far(sys(number, arguments...));
 }
 
 // In the child of a fork.

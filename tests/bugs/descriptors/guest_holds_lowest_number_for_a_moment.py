@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A thread that opens a file while another thread contacts the agent may not get the lowest free descriptor.
-# Harm: results
-# Rank: 4
-# Why: The kernel makes every descriptor at the lowest free number.
+# Status: fixed
 """A thread is stopped just as the guest calls the agent. Another thread's new descriptor skips the lowest number.
 
 Control: the thread is stopped outside any socket call.

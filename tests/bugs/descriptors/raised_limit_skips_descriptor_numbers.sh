@@ -1,9 +1,5 @@
 #!/bin/bash
-# Status: open
-# Fault: A few descriptor numbers are skipped in a Go or static program, and in one that raises its descriptor limit while on rings.
-# Harm: results
-# Rank: 6
-# Why: The guest gives way only with descriptors that it took under the limit, and the loader cannot open its file again.
+# Status: fixed
 #
 # A program with a connection on rings raises its limit from 1,024, and opens 5,000 files. The numbers of the guest's
 # descriptors, which lay above the old limit, are skipped. So is the loader's, in a static program that had the higher
