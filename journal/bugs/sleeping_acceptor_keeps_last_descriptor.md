@@ -6,7 +6,7 @@
 
 **Cause.** As for [`dup2`](dup2_onto_acceptors_copy_fails.md).
 
-**Fix.** None, and the bug is open. We dislodged those threads at `EMFILE`, and took that back since it [made their calls
-fail](emfile_elsewhere_fails_blocked_accept.md).
+**Fix.** Those threads are dislodged when the guest gives way, while numbers are still free, and each [claims one](waiting_accept_reserves_no_number.md).
+Dislodging them only at `EMFILE` had [made their calls fail](emfile_elsewhere_fails_blocked_accept.md). No new copy is used while the program is that near its limit.
 
 **Test.** `tests/bugs/descriptors/sleeping_acceptor_keeps_last_descriptor.py`.

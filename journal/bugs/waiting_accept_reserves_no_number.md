@@ -6,7 +6,9 @@
 
 **Cause.** The kernel takes the number before it waits. The guest waits in `poll`, so that it hears the agent.
 
-**Fix.** None, and the bug is open. A placeholder would cost two system calls for each connection, and another thread could take its
-number in the moment between its close and the `accept`.
+**Fix.** A thread that has waited for 10 ms claims a number. That costs nothing until the program comes within 32 of its limit. The guest then keeps one of the highest numbers
+for each claim, and frees it just before the `accept`.
+
+**What remains.** Another thread can take the number in the few microseconds between the two.
 
 **Test.** `tests/bugs/descriptors/waiting_accept_reserves_no_number.py`.

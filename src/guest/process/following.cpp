@@ -5,6 +5,7 @@
 #include "guest/link/session.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
+#include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
@@ -221,6 +222,7 @@ void close_parked(Socket& socket) {
 
 void forget_calls_under_way() {
   OtherFile::forget_all();
+  forget_claims();
   for (Socket& socket : sockets) {
     if (socket.parked_cookie != 0) unpark(socket, make);
     if (socket.acceptors != 0) close_private(socket.acceptors_copy), socket.acceptors = 0;

@@ -4,6 +4,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 
@@ -56,9 +57,10 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
   bool has_copy = false;
   {
     const Locked locked(process_lock);
-    if (may_copy && !listener.has(Fact::kHasProgramsLocks)) {
+    if (!end_claim() && may_copy && !listener.has(Fact::kHasProgramsLocks)) {
       if (listener.acceptors == 0) listener.acceptors_copy = private_copy(listener.descriptor);
-      has_copy = listener.acceptors_copy >= 0 && !is_being_cleared(listener.acceptors_copy);
+      has_copy = listener.acceptors_copy >= 0 && !is_being_cleared(listener.acceptors_copy) &&
+                 !(may_be_near_limit() && has_program_reached_headroom());
       if (!has_copy && listener.acceptors == 0) close_private(listener.acceptors_copy);
     }
     if (has_copy) ++listener.acceptors;
@@ -71,6 +73,7 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
   if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
   thread.waits.is_accepting = false;
   if (process_barrier() != wire::Reason::kSeccomp) forget_dislodging(thread);
+  if (result == kRestart && !signal_is_held()) claim_number_again();
   return result;
 }
 
@@ -100,12 +103,20 @@ long listen_on(Socket& socket, const Call& call) {
 long accept_attentively(Socket& listener, const Call& call) {
   if (!waits_for_ever(listener)) return accept_socket(call);
   const int given = static_cast<int>(call.arg[0]);
+  const OnExit ended([] {
+    if (!front::this_thread().waits.claims_number) return;
+    const Locked locked(process_lock);
+    end_claim();
+  });
+  const auto has_number = [] {
+    return *channel::single_threaded != 0 ? lowest_free_number() != -EMFILE : claim_number();
+  };
   for (int64_t timeout = kFirstSleep; listener.descriptor >= 0; handle_agent_notices()) {
     const bool is_ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, timeout);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
     // The kernel takes a number before it waits.
     if (!is_ready && may_have_channels() &&
-        (std::exchange(timeout, kNoticeInterval) != kFirstSleep || has_free_number()))
+        (std::exchange(timeout, kNoticeInterval) != kFirstSleep || has_number()))
       continue;
     const long result = accept_after_wait(listener, call);
     if (result != kRestart) return follow_accepted(result, descriptor_for(listener, given));
@@ -118,6 +129,7 @@ long accept_attentively(Socket& listener, const Call& call) {
 // The thread cannot go on to another call before it has the signal, since it needs process_lock first.
 bool dislodge_acceptors(int descriptor) {
   constexpr int64_t kNap = 100 * kMicrosecond;
+  give_up_reserved_number(descriptor);
   const auto is_in_the_way = [descriptor](const Thread& thread) {
     return thread.is_taken && thread.waits.is_accepting && thread.waits.accepts_on == descriptor;
   };
@@ -146,6 +158,20 @@ bool dislodge_acceptors(int descriptor) {
   evicting.reset();
   for_each_in_the_way([](Thread& thread) { thread.is_disturbed = false; });
   return true;
+}
+
+// A thread that is stopped, or that no signal reaches, keeps its copy.
+void give_up_acceptors_copies(long lowest_free) {
+  const OnExit dislodged(end_dislodging);
+  const Locked locked(process_lock);
+  for (const int64_t until = exact_now() + kSecond; const Socket& listener : sockets) {
+    while (listener.acceptors != 0 && lowest_free + listener.acceptors < listener.acceptors_copy &&
+           dislodge_acceptors(listener.acceptors_copy) && exact_now() < until) {
+      process_lock.unlock();
+      nap(kMillisecond);
+      process_lock.lock();
+    }
+  }
 }
 
 void end_dislodging() {

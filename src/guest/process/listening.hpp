@@ -24,6 +24,10 @@ long listen_on(Socket& socket, const Call& call);
 // While there may be channels, this waits for the connection first.
 long accept_attentively(Socket& listener, const Call& call);
 
+// Sends the threads that sleep on copies of listeners back to their waits, if there are numbers to keep for
+// them.
+void give_up_acceptors_copies(long lowest_free);
+
 // With process_lock, before a descriptor is closed. True if such a thread is accepting on it. That thread is
 // woken, and the caller must let go of the lock and ask again. No accept then begins on that number until the
 // caller has called the second, with no lock held.

@@ -10,8 +10,10 @@
 #include "guest/process/following.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/kernel_users.hpp"
+#include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/redial.hpp"
+#include "guest/process/reserved_numbers.hpp"
 #include "guest/process/unseen_close.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -136,6 +138,8 @@ bool returns_descriptor(const Call& call) {
 // Programs size their tables by the numbers that they expect. The guest's next descriptors lie higher, if the
 // limit allows. The loader could not open its file again.
 void keep_clear_of(long lowest_free) {
+  reserve_if_near_limit(lowest_free);
+  if (is_in_headroom(lowest_free)) give_up_acceptors_copies(lowest_free);
   const auto must_give_way = [=] {
     return is_in_headroom(lowest_free) || is_near_those_above_limit(lowest_free);
   };
@@ -192,13 +196,14 @@ long change_descriptor_limit(const Call& call) {
   rlimit old{};
   sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &old);
   const long result = make(call);
+  review_reserved_numbers();
   if (const long last = word(old.rlim_cur) - 1; result == 0 && has_program_reached(last)) keep_clear_of(last);
   return result;
 }
 
 void make_room_for_one_descriptor() {
   if (may_be_at_limit())
-    make_descriptors({}, [](const Call&) { return has_free_number() ? kPass : -EMFILE; });
+    make_descriptors({}, [](const Call&) { return lowest_free_number() != -EMFILE ? kPass : -EMFILE; });
 }
 
 long open_socket(const Call& call) {

@@ -36,12 +36,6 @@ Atomic<long> limit_below_private;
 Atomic<long> brief_from;
 Atomic<long> brief_to;
 
-long soft_limit() {
-  rlimit limits{};
-  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits);
-  return static_cast<long>(std::min<rlim_t>(limits.rlim_cur, kMaxDescriptors));
-}
-
 // Only while the process has one thread, since another could see the limit raised, or set its own meanwhile.
 long copy_above_soft_limit(int descriptor, const rlimit& limits) {
   const rlimit raised{std::min(limits.rlim_max, limits.rlim_cur + kMostPrivate), limits.rlim_max};
@@ -110,6 +104,12 @@ int enter_as_private(long result) {
 
 }  // namespace
 
+long soft_limit() {
+  rlimit limits{};
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits);
+  return static_cast<long>(std::min<rlim_t>(limits.rlim_cur, kMaxDescriptors));
+}
+
 int descriptor_limit() {
   return limit;
 }
@@ -154,8 +154,7 @@ int make_private(long descriptor) {
   if (descriptor < 0) return -1;
   int placed = private_copy(static_cast<int>(descriptor));
   sys(SYS_close, descriptor);
-  if (const long start = start_of_headroom.load(); start != 0 && has_program_reached(start))
-    close_private(placed);
+  if (has_program_reached_headroom()) close_private(placed);
   return placed;
 }
 
@@ -232,11 +231,27 @@ bool may_be_at_limit() {
   return may_be_near_limit() && sys(SYS_fcntl, limit_above_private.load() - 1, F_GETFD) >= 0;
 }
 
-bool has_free_number() {
+long lowest_free_number() {
   const GuestTakesNumbers taking;
   const long spare = sys(SYS_eventfd2, 0, O_CLOEXEC);
   if (spare >= 0) sys(SYS_close, spare);
-  return spare != -EMFILE;
+  return spare;
+}
+
+int take_highest_number() {
+  const GuestTakesNumbers taking;
+  const long lowest = sys(SYS_eventfd2, 0, O_CLOEXEC);
+  if (lowest < 0) return -1;
+  long copy = -1;
+  for (long number = soft_limit() - 1; number > lowest && copy < 0; --number)
+    copy = sys(SYS_fcntl, lowest, F_DUPFD_CLOEXEC, number);
+  if (copy >= 0) sys(SYS_close, lowest);
+  return enter_as_private(copy >= 0 ? copy : lowest);
+}
+
+bool has_program_reached_headroom() {
+  const long start = start_of_headroom.load();
+  return start != 0 && has_program_reached(start);
 }
 
 uint32_t private_attempts() {

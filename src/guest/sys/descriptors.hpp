@@ -17,6 +17,7 @@ uint32_t private_attempts();
 // For each descriptor that the program gets.
 void note_programs_descriptor(long descriptor);
 bool has_program_reached(long number);
+bool has_program_reached_headroom();
 // Whether a program that has come this far is about to skip the guest's numbers, or has done so.
 bool is_in_headroom(long descriptor);
 // The same for `program_file`, and for those that were above the limit, which may have risen since.
@@ -26,8 +27,9 @@ bool is_near_those_above_limit(long descriptor);
 bool may_be_near_limit();
 // False if they are sure to leave it one. It costs a system call at most.
 bool may_be_at_limit();
-// Makes a descriptor to find out.
-bool has_free_number();
+// Or -EMFILE. It makes a descriptor to find out.
+long lowest_free_number();
+long soft_limit();
 // For one that the guest has just made, and will soon close or make private. Returns a close-on-exec copy far
 // above the program's numbers, or less than 0.
 long brief_copy(int descriptor);
@@ -45,6 +47,8 @@ int make_private(long descriptor);
 // Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
 // waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
 void make_room_for_private(int open);
+// Makes a private descriptor only to keep that free number from the program. Returns -1 if there is none.
+int take_highest_number();
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
 // Makes `program_file`, before any other.

@@ -215,8 +215,10 @@ struct WaitState {
   bool is_dislodging;   // the threads that accept on `dislodges_from`
   int accepts_on;
   int dislodges_from;
-  int last_companion;  // one more than the descriptor, of which the next is known (link/companions.hpp)
+  int reserved_number;  // or -1, while it `claims_number`. See process/reserved_numbers.hpp
+  int last_companion;   // one more than the descriptor, of which the next is known (link/companions.hpp)
   bool has_common_companion;
+  bool claims_number;
   uint64_t last_sleep;  // in ticks
   EventMemory events;
   HeldBells held;

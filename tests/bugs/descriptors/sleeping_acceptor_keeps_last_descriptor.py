@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A program with a pool of accepting threads gets `EMFILE` one descriptor early.
-# Harm: results
-# Rank: 25
-# Why: Waking that thread would cost it the number that the kernel has reserved for it.
+# Status: fixed
 """A thread that has lost the race for a connection sleeps on the guest's copy of the listener, and the program gets EMFILE
 one descriptor early.
 

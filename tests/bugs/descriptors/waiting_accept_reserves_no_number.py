@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A blocked `accept` gives `EMFILE` if another thread takes the last descriptors while it waits.
-# Harm: results
-# Rank: 24
-# Why: Only the kernel's own accept can reserve a number, and a thread asleep in that hears no agent.
+# Status: fixed
 """A thread is blocked in accept while another takes the last descriptors. A client then calls, and the accept gives EMFILE.
 The kernel's had reserved a number.
 
