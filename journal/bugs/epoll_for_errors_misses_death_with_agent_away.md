@@ -7,8 +7,9 @@ the agent ran again.
 
 **Cause.** The kernel sees a FIN, which raises nothing for that mask.
 
-**Fix.** None, and the bug is open. The guest could add `EPOLLRDHUP` to the kernel's registration. But that would show in a set that is
-nested, polled or inherited, and would fire for ever after a clean FIN unless it were taken out in time. Sealing such a socket's rings
-does nothing for bytes that are unread already.
+**Fix.** A set with such a watch sleeps for half a second at most, and then asks the kernel about each of those sockets that has ring bytes at stake. Adding `EPOLLRDHUP` to the kernel's registration
+instead would have shown in a set that is nested, polled or inherited.
+
+**What remains.** Only `epoll_wait` on that very set looks. A `poll` of it, or a wait on a set around it, does not.
 
 **Test.** `tests/bugs/epoll/epoll_for_errors_misses_death_with_agent_away.py`.

@@ -54,15 +54,17 @@ struct alignas(64) EpollSet : File {
   bool is_evicting;          // see set_bells.cpp
   bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
   bool has_one_shots;        // * or has had, as the guest's
+  bool may_miss_fins;        // see `look_for_missed_fins`
   uint16_t word_count;       // of `words`
   uint8_t most_words;        // of marks, that its sockets have reached in any channel
   ScanAccount scans;
   ScannedChannel scanned[kMostScanned];
 
   SlabPlace slab;
-  bool has_watched_connection;    // so a channel may have been made for it
-  MappingSet mappings;            // * every channel that it listens to
-  MappingSet unscanned;           // those of them that are not in `scanned`
+  bool has_watched_connection;  // so a channel may have been made for it
+  MappingSet mappings;          // * every channel that it listens to
+  MappingSet unscanned;         // those of them that are not in `scanned`
+  int64_t fins_due_at;
   uint32_t guests_watches;        // how many
   uint32_t sleepers_beside;       // see kBeside
   uint32_t files_that_tell_once;  // how many of its watches are for one
@@ -116,6 +118,10 @@ inline bool may_lag(const Watch& watch) {
 int current_descriptor(const Watch& watch);
 // Whether another registration with the watch's data is really in the set. It forgets those that are not.
 bool confirm_twin(Watch& watch);
+// A FIN is the only sign of a peer that was killed on ring bytes while the agent is away, and the kernel
+// tells no watch of it that does not ask. So a set with such watches looks now and then.
+inline constexpr int64_t kBetweenLooksForFins = 500 * kMillisecond;
+[[gnu::cold]] void look_for_missed_fins(EpollSet& set);
 void note_other_thread(EpollSet& set, uint32_t thread);
 // At the start of each call on the set.
 inline void note_caller(EpollSet& set, const Thread& caller) {

@@ -65,6 +65,8 @@ class Wait {
  private:
   // Returns less than 0 only for an error.
   long await_news(Spinner& spinner) {
+    if (set_.may_miss_fins) [[unlikely]]
+      look_for_missed_fins(set_);
     const bool waits = !has_reportable(set_) && !deadline_.is_immediate();
     if (waits) kernel_.note_nothing_found();
     const bool sleeps = waits && !spin(spinner);
@@ -78,7 +80,7 @@ class Wait {
     long result = 0;
     if (!sleeps || (!has_reportable(set_) && place == place_to_sleep(set_))) {
       const int64_t whole = sleeps ? deadline_.remaining() : 0;
-      const int64_t timeout = promises ? std::min(whole, kLongestHold) : whole;
+      const int64_t timeout = std::min(whole, promises ? kLongestHold : longest_sleep());
       const uint64_t asked_at = ticks_now();
       result = kernel_.ask(timeout);
       if (sleeps) state.last_sleep = set_.kernel_asked_at - asked_at;
@@ -92,6 +94,12 @@ class Wait {
       stand_back();
     review_scanning(set_, sleeps && !is_busy(state));
     return result;
+  }
+
+  [[nodiscard]] int64_t longest_sleep() const {
+    if (!set_.may_miss_fins) [[likely]]
+      return Deadline::kNever;
+    return mailbox->notices.load() != 0 ? 0 : kBetweenLooksForFins;
   }
 
   // An eviction ends every sleep at once, and lasts until the evicted threads have had the lock.

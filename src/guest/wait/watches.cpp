@@ -2,6 +2,7 @@
 
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
@@ -31,6 +32,20 @@ bool is_edge_triggered(const Watch& watch) {
 uint32_t events_for_kernel(const Watch& watch) {
   if (watch.shot == Shot::kFired) return (watch.events & ~kEventBits) | kAlwaysReported;
   return (watch.events & ~(watch.is_muted ? kWritable : 0)) | kAlwaysReported;
+}
+
+// One that is level-triggered for room is looked at in every wait, or has bytes on TCP that will bring a
+// reset.
+bool would_miss_fin(const Watch& watch) {
+  if ((watch.events & (kReadable | EPOLLRDHUP)) != 0 || !watch.is_guests || watch.shot != Shot::kArmed)
+    return false;
+  const Socket* socket = socket_of(watch);
+  return socket != nullptr && socket->slot.load() != nullptr &&
+         ((watch.events & kWritable) == 0 || is_edge_triggered(watch));
+}
+
+void mind_fin(const Watch& watch) {
+  if (would_miss_fin(watch) && !std::exchange(watch.set->may_miss_fins, true)) wake_a_sleeper(*watch.set);
 }
 
 // Whether the set's waits hear the kernel for the watch's socket, which then need not ask it.
@@ -159,6 +174,7 @@ void free_watch_without_target(EpollSet& set, int descriptor) {
 }
 
 bool catch_up(Watch& watch) {
+  mind_fin(watch);
   if (Socket* socket = socket_of(watch)) {
     watch.arrivals = ring_arrivals(*socket);
     watch.has_edge |= (watch.events & kReadable) != 0 && has_buffered(*socket);
@@ -192,6 +208,7 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;
     return false;
   }
+  mind_fin(watch);
   if (!hears && !watch.is_muted) align_kernel(watch);
   // A child that has left its slot knows the count only as of its birth, which may be behind the watch's.
   const bool has_moved = socket.slot.load() != nullptr ? watch.arrivals != ring_arrivals(socket)
@@ -271,6 +288,22 @@ void end_all_lag(EpollSet& set) {
     if (!watch.is_guests) return;
     watch.is_muted = false;
     align_kernel(watch);
+  });
+}
+
+// The loss posts a notice, and the reset that follows is reported by the kernel.
+void look_for_missed_fins(EpollSet& set) {
+  if (rough_now() < set.fins_due_at) return;
+  set.fins_due_at = rough_now() + kBetweenLooksForFins / 2;
+  set.may_miss_fins = false;
+  set.by_data.for_each([&set](const Watch& watch) {
+    if (!would_miss_fin(watch)) return;
+    set.may_miss_fins = true;
+    Socket& socket = *socket_of(watch);
+    channel::Slot* slot = socket.slot.load();
+    if (slot == nullptr || !has_unread(socket.outgoing(*slot))) return;
+    if (const uint32_t events = poll_now(socket.descriptor, POLLRDHUP); (events & POLLRDHUP) != 0)
+      events_of_loss(socket, events);
   });
 }
 
@@ -402,6 +435,7 @@ EpollSet* new_epoll_set() {
   set->thread = 0;
   set->bells_apart = -1;
   set->scans = {};
+  set->may_miss_fins = false;
   set->is_mixed = set->is_seen_outside = set->has_one_shots = set->has_watched_connection = false;
   return set;
 }

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While the agent is frozen, an epoll registration that asks for no events misses a killed peer's error.
-# Harm: delay
-# Rank: 54
-# Why: The kernel sees only a FIN, which the registration does not ask for.
+# Status: fixed
 """With the agent frozen, an epoll watch with no events misses the reset of a peer that is killed on unread
 ring bytes.
 
