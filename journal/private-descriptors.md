@@ -52,4 +52,4 @@ waits for the guest's few microseconds.
 ## Left as it is
 
 A thread that is asleep in the guest may keep one descriptor until it
-wakes. The loader keeps its program's file, and those above the limit stay if the program raises that. A program that reaches such a number sees it skipped, and one with several threads can see any number above 2 skipped.
+wakes. Two more faults were fixed later: [a raised limit](bugs/raised_limit_skips_descriptor_numbers.md), and [numbers above 2](bugs/guest_holds_lowest_number_for_a_moment.md).

@@ -73,7 +73,7 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
   if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
   thread.waits.is_accepting = false;
   if (process_barrier() != wire::Reason::kSeccomp) forget_dislodging(thread);
-  if (result == kRestart && !signal_is_held()) claim_number_again();
+  if (result == kRestart && !signal_is_held()) claim_number_again(has_copy && has_program_reached_headroom());
   return result;
 }
 

@@ -24,7 +24,7 @@ void for_each_claim(Visit visit) {
 
 void reserve_for_all() {
   for_each_claim([](WaitState& state) {
-    if (state.reserved_number < 0) state.reserved_number = take_highest_number();
+    if (state.reserved_number < 0) state.reserved_number = take_free_number(known_limit.load());
   });
 }
 
@@ -37,11 +37,10 @@ bool end_claim_of(WaitState& state) {
 }
 
 // The claim comes first, so that a thread which takes a number after this look sees it.
-bool begin_claim() {
+bool begin_claim(int reserved) {
   WaitState& own = front::this_thread().waits;
-  if (own.claims_number) return true;
   own.claims_number = true;
-  own.reserved_number = -1;
+  own.reserved_number = reserved;
   known_limit.store(soft_limit());
   claims.fetch_add(1);
   const long lowest_free = lowest_free_number();
@@ -53,7 +52,7 @@ bool begin_claim() {
 
 bool claim_number() {
   const Locked locked(process_lock);
-  return begin_claim() || end_claim();
+  return front::this_thread().waits.claims_number || begin_claim(-1) || end_claim();
 }
 
 void reserve_if_near_limit(long lowest_free) {
@@ -70,8 +69,8 @@ void review_reserved_numbers() {
     for_each_claim([](WaitState& state) { close_private(state.reserved_number); });
 }
 
-void claim_number_again() {
-  begin_claim();
+void claim_number_again(bool at_once) {
+  begin_claim(at_once ? take_free_number(0) : -1);
 }
 
 bool end_claim() {
@@ -81,7 +80,7 @@ bool end_claim() {
 void give_up_reserved_number(int descriptor) {
   for_each_claim([descriptor](WaitState& state) {
     if (state.reserved_number != descriptor) return;
-    int old = std::exchange(state.reserved_number, take_highest_number());
+    int old = std::exchange(state.reserved_number, take_free_number(0));
     close_private(old);
   });
 }

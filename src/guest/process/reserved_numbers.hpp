@@ -14,8 +14,8 @@ void review_reserved_numbers();  // after a change of the limit
 
 // With process_lock.
 
-// For a thread that has lost the kernel's number.
-void claim_number_again();
+// For a thread that has lost the kernel's number. `at_once` takes that back, if it is still the lowest free.
+void claim_number_again(bool at_once);
 // True if one had been kept for the thread.
 bool end_claim();
 // The program names this very number.

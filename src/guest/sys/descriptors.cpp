@@ -238,12 +238,12 @@ long lowest_free_number() {
   return spare;
 }
 
-int take_highest_number() {
+int take_free_number(long below) {
   const GuestTakesNumbers taking;
   const long lowest = sys(SYS_eventfd2, 0, O_CLOEXEC);
   if (lowest < 0) return -1;
   long copy = -1;
-  for (long number = soft_limit() - 1; number > lowest && copy < 0; --number)
+  for (long number = below - 1; number > lowest && copy < 0; --number)
     copy = sys(SYS_fcntl, lowest, F_DUPFD_CLOEXEC, number);
   if (copy >= 0) sys(SYS_close, lowest);
   return enter_as_private(copy >= 0 ? copy : lowest);

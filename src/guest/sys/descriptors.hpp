@@ -47,8 +47,9 @@ int make_private(long descriptor);
 // Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
 // waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
 void make_room_for_private(int open);
-// Makes a private descriptor only to keep that free number from the program. Returns -1 if there is none.
-int take_highest_number();
+// Makes a private descriptor only to keep a number from the program: the highest free one under `below`, or
+// else the lowest. Returns -1 if there is none.
+int take_free_number(long below);
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
 // Makes `program_file`, before any other.
