@@ -26,6 +26,7 @@ class Script:
     rank: int = 0
     why: str = ""
     tries: int = 10
+    runs: int = 1
     since: str = ""
     cores: int = 1
     seconds: int = 600

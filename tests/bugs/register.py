@@ -27,7 +27,7 @@ for path in headers.paths():
         script = headers.Script(path, "fixed")
     for arguments in [[]] * (script.tries > 0) + [["control"]] * script.is_open:
         test = ".".join(["bug", script.name, *arguments])
-        tries = script.tries if script.is_open and not arguments else 1
+        tries = script.tries if script.is_open and not arguments else script.runs
         limit = script.seconds * tries + 900  # An earlier release may have to be built first.
         print(f'add_test({test} {sys.argv[2]} "{headers.HERE}/run.py" {script.name} {" ".join(arguments)})')
         print(f'set_tests_properties({test} PROPERTIES TIMEOUT {limit} {placement(script)}')

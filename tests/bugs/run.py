@@ -98,7 +98,8 @@ def main(name, *arguments):
     must_show = script.is_open and not arguments and not is_kernel_spared
     if not must_show:
         os.environ.update(new_mark())
-    for attempt in range(max(script.tries, 1) if must_show else 1):
+    runs = 1 if arguments else script.runs
+    for attempt in range(max(script.tries, 1) if must_show else runs):
         status = run_until_triggered(script, arguments)
         if status not in (RIGHT, BUG_SHOWS):
             return f"the script reached no verdict: it ended with {status}"

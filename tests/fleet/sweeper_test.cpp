@@ -278,8 +278,16 @@ TEST_F(Sweeps, OrByAnsweringAPing) {
       ruling = lost_since(steady_now() - 50ms);
       // They are counted, since a time in which this thread stands still does not count against the peer.
       // Nor does a sweep whose listing was slow.
-      for (int count = 0; count < 4 && sweep();) count += answers || lag < 40ms ? 1 : 0;
+      Time waited{};  // by the planner's own choice, before the reset
+      for (int count = 0; count < 4 && reset == 0;) {
+        const Time wait = std::max(planner.next_sweep() - steady_now(), Time{});
+        if (!sweep()) break;
+        if (!answers && lag >= 40ms) continue;
+        ++count;
+        waited += wait;
+      }
       EXPECT_EQ(reset == 0, answers);
+      EXPECT_TRUE(answers || waited < 400ms);
     }
   }
 }

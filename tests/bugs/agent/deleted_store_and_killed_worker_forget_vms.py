@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 30
 """/run/nearwire, with the state folder and the store, is deleted under a running agent. Its worker is then killed.
 
 `control`: the worker has had the time to write its records again.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 30
 """The agent is frozen. A thread starts a command, which inherits a socket that has unread ring bytes.
 
 Another thread's non-blocking read of that socket sleeps for as long as the command waits for the agent.

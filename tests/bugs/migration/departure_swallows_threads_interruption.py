@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 25
 # Cores: 2
 """A program that has used rings reads an empty pipe, until a signal whose handler has no SA_RESTART ends that.
 The signal is sent with tgkill, as pthread_kill and a thread's timer do, while the VM departs.
