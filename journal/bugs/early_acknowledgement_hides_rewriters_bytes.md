@@ -7,6 +7,7 @@
 **Cause.** All that was written is acknowledged, and the reader's kernel has had exactly as many bytes. So no question to either socket shows the relay.
 
 **Attempts.** That entry's three checks were built. They reset the connection if the held bytes arrive before the ring is read, and miss them otherwise.
-A digest of all TCP bytes would show this script's relay. We did not build it, since the guest sees no byte of a direct call, `sendfile` or `splice`. Keep such connections [on TCP](../../docs/operations.md#sending-traffic-to-tcp).
 
-**Test.** `tests/bugs/networks/early_acknowledgement_hides_rewriters_bytes.py`, an expected failure.
+**Fix.** The two ends [compare their last bytes](rewriters_late_bytes_follow_ended_run.md).
+
+**Test.** `tests/bugs/networks/early_acknowledgement_hides_rewriters_bytes.py`

@@ -29,8 +29,8 @@ The first two keep the connection, and its order. Larkspur had 98.3% of its byte
 
 **Cost.** Each return from TCP makes four more system calls. A direction stays on TCP for as long as its acknowledgements come late, as over a link with a delay of several milliseconds.
 
-**What remains.** [A rewriter that acknowledges bytes itself](early_acknowledgement_hides_rewriters_bytes.md) defeats every check. By reading, so does this coincidence: the late bytes come within two ticks of the reader's look,
-or under another kernel, and the reader does not read until the writer has sealed the ring or returned to TCP. [A late map](late_map_sends_bytes_round_ring.md) acts in the middle of a run, where no proof is made.
+**What remains.** [A rewriter that acknowledges bytes itself](early_acknowledgement_hides_rewriters_bytes.md) defeats these checks, and so do bytes that come within two ticks of the reader's look.
+They have [a fourth](rewriters_late_bytes_follow_ended_run.md). [A late map](late_map_sends_bytes_round_ring.md) acts in the middle of a run, where no proof is made.
 
 A conntrack helper that the agent misses is now such a rewriter like any other. The agent still keeps a connection on TCP if it finds a helper, since that must see the bytes to open FTP's ports.
 

@@ -141,6 +141,21 @@ class Buffers final : public Transfer {
   }
 
  private:
+  bool recall(size_t position, std::span<unsigned char> to) override {
+    if ((flags & MSG_TRUNC) != 0 || position + to.size() > size) return false;
+    // Once the peer has the bytes, another thread may rightly free the list of segments.
+    for (size_t index = 0; index < segment_count_ && !to.empty(); ++index) {
+      iovec segment{};
+      if (!copy(&segment, segments_ + index, sizeof segment)) return false;
+      const size_t skipped = std::min(position, segment.iov_len);
+      const size_t piece = std::min(segment.iov_len - skipped, to.size());
+      if (piece != 0 && !copy(to.data(), static_cast<char*>(segment.iov_base) + skipped, piece)) return false;
+      position -= skipped;
+      to = to.subspan(piece);
+    }
+    return to.empty();
+  }
+
   bool use_buffer() {
     only_ = {pointer<void>(call_.arg[1]), static_cast<size_t>(call_.arg[2])};
     size = std::min(only_.iov_len, kMostBytes);

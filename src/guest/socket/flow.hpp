@@ -5,6 +5,7 @@
 
 #include "guest/socket/backups.hpp"
 #include "guest/sys/lock.hpp"
+#include "protocol/channel/last_bytes.hpp"
 
 namespace nearwire::guest {
 
@@ -30,6 +31,8 @@ struct LentRoom {
 struct Rerouting {
   uint32_t taken_origin;  // the kernel's counter less the socket's count, as of learning that
   uint32_t sent_origin;
+  channel::LastBytes last_taken;  // since then
+  channel::LastBytes last_sent;
   uint16_t looked_in;  // the second of the upkeep's last look for a map
   uint8_t upkeeps;
   Atomic<bool> was_seen;

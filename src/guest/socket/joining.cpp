@@ -43,6 +43,7 @@ void learn_taken(Socket& socket) {
   if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
   socket.in.tcp.learn(wire::bytes_taken(queue->info, queue->length, inode));
   socket.flow.rerouting.taken_origin = queue->info.tcpi_bytes_received - queue->length - socket.in.tcp.bytes;
+  socket.flow.rerouting.last_taken = {};
   socket.flow.reading_lead.begin_reading(socket.descriptor, socket.in.tcp.bytes, queue->length);
 }
 
@@ -54,6 +55,7 @@ void learn_sent(Socket& socket) {
   if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
   socket.out.tcp.learn(wire::bytes_sent(queue->info, queue->length, inode, socket.holders.dials()));
   socket.flow.rerouting.sent_origin = sequence_sent(*queue) - socket.out.tcp.bytes;
+  socket.flow.rerouting.last_sent = {};
   socket.flow.writing_lead.begin_writing(socket.descriptor, socket.out.tcp.bytes, queue->info);
 }
 
@@ -117,7 +119,8 @@ void open_incoming(Socket& socket) {
   if (socket.kernel_waiters.load() != 0) return post_news(socket, SocketNews::kTookSlot);
   if (!tcp.known) learn_taken(socket);
   if (!tcp.known || tail.open()) return;
-  confirm_taken(socket) ? socket.in.ring.arm(tcp.bytes) : socket.in.ring.report(tcp.bytes);
+  confirm_taken(socket) ? socket.in.ring.arm(tcp.bytes, socket.flow.rerouting.last_taken)
+                        : socket.in.ring.report(tcp.bytes);
 }
 
 void open_outgoing(Socket& socket) {

@@ -273,7 +273,7 @@ class Reception {
       const bool waits =
           wait_all_ && may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
       if (!waits || peek_ || result > 0) {
-        note_kernels_answer(result);
+        note_kernels_answer(result, transfer_.done);
         return !waits ? Next::kReturn : peek_ ? Next::kPeekAgain : Next::kLookAgain;
       }
     }
@@ -395,12 +395,14 @@ class Reception {
   void end_kernel_call(long result) {
     const InTurn turn(socket_, socket_.in.turn);
     --socket_.in.tcp.calls;
-    note_kernels_answer(result);
+    note_kernels_answer(result, transfer_.done + result);
   }
 
-  void note_kernels_answer(long result) {
+  // Its bytes reach to position `end`.
+  void note_kernels_answer(long result, size_t end) {
     if (result > 0 && !peek_) socket_.in.tcp.add(result);
     if (!socket_.is(State::kRing)) return;
+    if (result > 0 && !peek_) transfer_.note_last_bytes(socket_.flow.rerouting.last_taken, end, result);
     if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
       refresh_kernel_news();
     // The kernel delays its ACK for the reply to carry. A reply by ring carries none, and Nagle's algorithm

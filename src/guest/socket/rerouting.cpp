@@ -133,7 +133,8 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   if (!adds_up || is_in_map(socket.descriptor)) return give_up_rings(socket);
   if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now))
     return false;
-  if (queue->length != 0) return false;
+  const channel::Tail tail{socket.out.ring.ring().tail.load()};
+  if (queue->length != 0 || !tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
   socket.flow.rerouting.early_writes = 0;
   return tcp.is_confirmed = true;
 }

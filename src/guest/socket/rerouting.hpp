@@ -8,7 +8,8 @@
 // A rewriter that has added some bytes makes the counts equal while as many are still on their way. So a run
 // on the ring that follows TCP bytes needs proof that TCP is empty (tests/model/rewriter.pml). The writer
 // begins it only once all its bytes are acknowledged, and the reader takes its first byte only if its kernel
-// then has none.
+// then has none. A rewriter may acknowledge bytes itself, so the two ends also compare their last bytes
+// (protocol/channel/last_bytes.hpp).
 #pragma once
 
 #include "guest/socket/socket.hpp"

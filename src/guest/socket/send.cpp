@@ -247,6 +247,7 @@ class Transmission {
       tcp.add(result);
       transfer_.done += result;
       by_tcp_ += result;
+      if (tcp.known) transfer_.note_last_bytes(socket_.flow.rerouting.last_sent, transfer_.done, result);
     }
     open_outgoing(socket_);
   }

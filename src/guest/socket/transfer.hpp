@@ -37,6 +37,14 @@ class Transfer {
   // program's own wherever that will do. With MSG_DONTWAIT among `more_flags` it does not sleep.
   virtual KernelStep kernel_step(int descriptor, size_t limit, int more_flags) = 0;
 
+  // The kernel has just moved `count` bytes, up to position `end`.
+  void note_last_bytes(channel::LastBytes& last, size_t end, size_t count) {
+    unsigned char room[channel::LastBytes::kMost];
+    const std::span bytes(room, std::min(count, sizeof room));
+    if (recall(end - bytes.size(), bytes)) return last.add(bytes);
+    last = {};
+  }
+
   [[nodiscard]] size_t left() const { return size - done; }
 
   // Once the program can know that its call has begun, another thread may rightly close the descriptor and
@@ -58,6 +66,9 @@ class Transfer {
   bool consumes = false;              // `move` cannot be undone, as with a pipe
 
  protected:
+  // Copies the program's bytes at that position. False if they are not in its memory.
+  virtual bool recall(size_t /*position*/, std::span<unsigned char> /*to*/) { return false; }
+
   // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors
   // `rep movsb` runs at under half speed if its target is 1 to 63 bytes further into a page than its source,
   // as a record's bytes are for a page-aligned buffer. A write of several records gets out of step with a

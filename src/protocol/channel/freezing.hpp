@@ -25,7 +25,7 @@ inline bool take_last_byte(const View& view, Ring& ring, Tenancy& reader, unsign
   constexpr uint32_t kTooLate = Tenancy::kAnswersForUnread | Tenancy::kLeft | Tenancy::kLastByteIsTaken;
   freeze(ring);
   const uint32_t chunk = Tail{ring.tail.load()}.newest();
-  const uint32_t length = checked_header(view, chunk).length;
+  const uint32_t length = has_unread(ring) ? checked_header(view, chunk).length : 0;
   if (length == 0) return false;
   byte = record_at(*view.channel, chunk)[sizeof(RecordHeader) + length - 1];
   uint32_t state = reader.state.load();

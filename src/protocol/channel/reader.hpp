@@ -10,6 +10,7 @@
 
 #include <algorithm>
 
+#include "protocol/channel/last_bytes.hpp"
 #include "protocol/channel/pool.hpp"
 
 namespace nearwire::channel {
@@ -103,14 +104,16 @@ class Reader {
   }
 
   // `taken` is all that this end has taken from TCP; no kernel read may be under way.
-  void arm(uint32_t taken) {
+  void arm(uint32_t taken, LastBytes last = {}) {
     uint64_t word = ring_->tail.load();
     if ((word & (Tail::kArmed | Tail::kSealed)) != 0) return;
     ring_->tcp_taken.store(taken);
+    const uint64_t spare = Tail{word}.written() == consumed_ ? LastBytes::kMask : 0;
     // Only a seal can intervene, unless the peer breaks the protocol.
     for (int tries = 0; tries < 3; ++tries) {
       const uint64_t run = (word + (uint64_t{1} << Tail::kRunShift)) & Tail::kRunMask;
-      if (ring_->tail.compare_exchange(word, (word & ~Tail::kRunMask) | run | Tail::kArmed)) return;
+      const uint64_t kept = word & ~(Tail::kRunMask | spare);
+      if (ring_->tail.compare_exchange(word, kept | run | (last.in_tail() & spare) | Tail::kArmed)) return;
     }
   }
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A packet rewriter adds bytes to a stream, holds back exactly as many later ones, and acknowledges those itself. A ring then overtakes them.
-# Harm: bytes
-# Rank: 90
-# Why: Both kernels' sockets are then as they would be with no rewriter.
+# Status: fixed
 """The relay acknowledges "neck" in the reader's name, and delivers it only once the reader has looked for more."""
 
 from rig.own_host import on_a_host_of_its_own, start_agent

@@ -38,7 +38,7 @@ class Relay:
                 frame = end.recv(65536)
                 if frame[12:14] == b"\x08\0" and frame[23] == socket.IPPROTO_TCP:
                     frame = frame[:14] + self.rewritten(bytearray(frame[14:]))
-                if self.delays and b"neck" in frame:
+                if self.delays and b"neck" in frame and b"head" not in frame:
                     self.delayed = frame
                 else:
                     self.ends[1 - self.ends.index(end)].send(frame)

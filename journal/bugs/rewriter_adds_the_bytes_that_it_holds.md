@@ -1,0 +1,15 @@
+# A rewriter adds the very bytes that it holds
+
+This bug is open.
+
+**Found by.** A model, as what is left of [a fix](rewriters_late_bytes_follow_ended_run.md).
+
+**How it shows.** The writer sends `head` and `neck`. A relay turns the first into `headneck`, holds the second and acknowledges it. The writer's next bytes go by ring, and overtake it.
+
+**Why no fix is possible.** The reader has had exactly the bytes that were written, and all are acknowledged. A relay that only joined the two segments would have sent the same packets to both ends.
+No check at either end can tell the two apart, so only TCP for every connection would be right for both.
+
+The same can happen with unlike bytes where the ends compare nothing: the last bytes went by `sendfile`, were read with `MSG_TRUNC`, or moved before the connection had its slot.
+To wait there for a write that can be compared would keep a server of files on TCP. That is reasoned, and was not built.
+
+**Test.** `tests/bugs/networks/rewriter_adds_the_bytes_that_it_holds.py` is expected to fail.
