@@ -66,18 +66,22 @@ std::string inherited(const std::string& variable) {
   return value != nullptr ? value : "";
 }
 
-std::string property_of(const std::string& unit, const char* name) {
+std::string ask_systemctl(const std::string& words, const std::string& unit) {
   clearenv();
   setenv("PATH", "/usr/bin:/bin", 1);
   setenv("UNIT", unit.c_str(), 1);
-  const std::string command = fmt::format("systemctl show --value --property={} -- \"$UNIT\"", name);
+  const std::string command = fmt::format("systemctl {} -- \"$UNIT\"", words);
   FILE* output = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
   if (output == nullptr) base::fail_errno("cannot run systemctl");
   std::string value;
   for (int letter = 0; (letter = std::fgetc(output)) != EOF;) value += static_cast<char>(letter);
-  if (pclose(output) != 0) base::fail("systemctl cannot show its {}", name);
+  if (pclose(output) != 0) base::fail("`systemctl {}` fails for it", words);
   if (value.ends_with('\n')) value.pop_back();
   return value;
+}
+
+std::string property_of(const std::string& unit, const char* name) {
+  return ask_systemctl(fmt::format("show --value --property={}", name), unit);
 }
 
 bool can_load(const char* library) {
@@ -92,6 +96,32 @@ bool probe_has_passed(const std::string& unit) {
       return line.ends_with(fmt::format("code=exited ; status={} }}", kCanLoad));
   }
   return false;
+}
+
+// `systemctl show` hides PermissionsStartOnly=.
+bool runs_probe_outside_sandbox(const std::string& unit) {
+  return property_of(unit, "RootDirectoryStartOnly") == "yes" ||
+         ask_systemctl("cat", unit).find("PermissionsStartOnly") != std::string::npos;
+}
+
+// The other settings hide only such places as /home and /tmp.
+bool sandbox_may_hide(const std::string& unit, const fs::path& library) {
+  const std::string settings =
+      property_of(unit,
+                  "RootDirectory,RootImage,MountImages,ExtensionImages,ExtensionDirectories,BindPaths,"
+                  "BindReadOnlyPaths,TemporaryFileSystem,InaccessiblePaths,NoExecPaths,AppArmorProfile,"
+                  "SELinuxContext,SmackProcessLabel");
+  return settings.find_first_not_of('\n') != std::string::npos ||
+         !(library.native().starts_with("/usr/") || library.native().starts_with("/opt/"));
+}
+
+bool is_beyond_probe(const std::string& unit, const fs::path& library) {
+  if (!runs_probe_outside_sandbox(unit) || !sandbox_may_hide(unit, library)) return false;
+  syslog(LOG_DAEMON | LOG_WARNING,
+         "nearwire: the sandbox of %s is for ExecStart alone and may hide the library, so only a command "
+         "behind `nearwire run --` gets rings",
+         unit.c_str());
+  return true;
 }
 
 // systemd can only name the library's path. If that went just then, the linker would complain to the client.
@@ -163,7 +193,7 @@ void write_environment(const std::string& unit) {
   // The dynamic linker would say so on the service's standard error.
   if (!probe_has_passed(unit)) base::fail("its sandbox cannot load {}", library.native());
   if (preload.find(library.native()) == std::string::npos && !has_socket_for_errors(unit) &&
-      takes_library(unit, library))
+      !is_beyond_probe(unit, library) && takes_library(unit, library))
     preload += (preload.empty() ? "" : ":") + library.native();
   const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
   base::replace_file(file_of(unit), fmt::format("LD_PRELOAD={}\n{}={}\n", quoted_for_systemd(preload), trial,
