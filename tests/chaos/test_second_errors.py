@@ -66,6 +66,12 @@ WAYS = ["recv", "poll", "epoll", "send", "option", "exec", "exec-outside", "fork
 CASES = list(itertools.product(WAYS, ["", "last"]))
 
 
+def destroys_every_socket(lab, vm):
+    """`ss --kill` silently misses a closed socket whose FIN is acknowledged just then."""
+    lab.run(vm, "ss", "--kill", "--tcp", "state", "all", plain=True)
+    return not lab.run(vm, "ss", "-Htn", "state", "all", plain=True).stdout
+
+
 @pytest.mark.parametrize("cause", ["keepalive", "crash"])
 def test_the_writer_sees_a_reset(make_lab, cause):
     lab = make_lab(1, 2)
@@ -88,7 +94,7 @@ def test_the_writer_sees_a_reset(make_lab, cause):
         lab.cli("lab", "crash", "vm1")
     else:
         # The dead readers' sockets would answer keepalives for another minute.
-        lab.run("vm1", "ss", "--kill", "--tcp", "state", "all", plain=True)
+        wait_until(lambda: destroys_every_socket(lab, "vm1"), "the readers' sockets to go")
     half_closed = ("ss", "-Htn", "state", "close-wait")
     wait_until(lambda: not lab.run("vm0", *half_closed, plain=True).stdout, "the errors")
 
