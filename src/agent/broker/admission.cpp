@@ -301,6 +301,7 @@ Vm& Registry::admit_new(const control::VmSpec& spec, Netns netns, bool discovere
   older_namespaces_.erase(netns.inode);
   Vm& vm = enter(record, State::kNew, std::move(netns));
   give_door(vm, std::move(door));
+  if (arrives) with_.local(to_local::ExpectUnmetGuests{vm.id});
   apply(vm, is_clean ? Event::kAdmitClean : Event::kAdmitUsed);
   return vm;
 }

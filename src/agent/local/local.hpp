@@ -50,6 +50,7 @@ class Local : Session::Handler {
   static void act(to_local::OpenDoor& message, Site& site);
   void act(to_local::OpenPartingDoor& message, Site& site);
   static void act(to_local::ShutDoors& message, Site& site);
+  static void act(to_local::ExpectUnmetGuests& message, Site& site);
   void act(to_local::AwaitStragglers& message, Site& site);
   void act(to_local::AskFirewalls& message);
   void act(to_local::AnswerTaker& message);

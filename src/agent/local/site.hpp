@@ -36,6 +36,7 @@ struct Site {
   std::shared_ptr<Door> parting_door;
   std::set<std::shared_ptr<Session>> sessions;
   IdleGuests idle_guests;
+  bool may_have_unmet_guests = false;
   std::vector<pid_t> stragglers;  // of a removed VM. Only the last is watched
   pid_t newest_known_task = 0;    // when those were listed
   asio::posix::stream_descriptor stragglers_end;

@@ -27,8 +27,7 @@ void find_mailbox(FoundGuest& guest, const std::shared_ptr<const Process>& proce
     guest.files.emplace(FoundGuest::Files{process, std::move(file), Claim(descriptors, kFilesOfGuest)});
     bell = borrow_bell(*process, *mailbox);
   }
-  if (mailbox->wire_version == wire::kVersion)
-    guest.bell = IdleGuests::bell_of(*process, mailbox->bell_descriptor.load());
+  guest.bell = IdleGuests::bell_of(*process, mailbox->bell_descriptor.load());
   guest.mailbox = memfd;
   guest.pager = std::make_shared<Pager>(std::move(mailbox), std::move(bell), closings);
 }

@@ -74,6 +74,10 @@ struct SealOrphans {
 struct Recover {
   std::map<VmId, Ticket> vms;
 };
+// The VM has come from another host. Any of its processes may have unread bytes from there, and never call.
+struct ExpectUnmetGuests {
+  VmId vm;
+};
 // Watches the processes of a removed VM that may need its parting door: these, and those that were dismissed.
 // Answered by Stragglers, and again when none is left.
 struct AwaitStragglers {
@@ -149,9 +153,10 @@ struct EndSeal {
   uint64_t channel;
 };
 
-using Message = std::variant<AddVm, DropVm, TakeDoor, OpenDoor, OpenPartingDoor, ShutDoors, Dismiss,
-                             SealOrphans, Recover, AwaitStragglers, AskFirewalls, Arrival, Examine, Tell,
-                             Notify, HangUp, AnswerTaker, ResetOnClose, Probe, Widen, BeginSeal, EndSeal>;
+using Message =
+    std::variant<AddVm, DropVm, TakeDoor, OpenDoor, OpenPartingDoor, ShutDoors, Dismiss, SealOrphans, Recover,
+                 AwaitStragglers, AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, AnswerTaker,
+                 ResetOnClose, Probe, Widen, BeginSeal, EndSeal, ExpectUnmetGuests>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_local
