@@ -6,6 +6,9 @@
 
 **Cause.** Each reply by ring beats the acknowledgement of its request.
 
-**Attempt.** A short wait cures that for a blocking write, but [made non-blocking ones sleep](nonblocking_write_sleeps_for_acknowledgement.md).
+**Fix.** A non-blocking write now waits for the acknowledgement [as seldom as a blocking one](late_acknowledgement_keeps_requests_on_tcp.md) does. It [must not sleep](nonblocking_write_sleeps_for_acknowledgement.md),
+so it yields for up to 2 ms, as it does for a full ring. The proof itself is unchanged.
 
-**Test.** `tests/bugs/networks/late_acknowledgement_keeps_event_loop_on_tcp.py`, which is marked as open. The suite runs only its control, since any stall of the client hides the bug.
+**Cost.** Such a write uses CPU time for about one round trip. It does not wait under `NEARWIRE_SPIN=0`, or if the connection's shortest round trip is over 2 ms. That direction then stays on TCP until the program pauses.
+
+**Test.** `tests/bugs/networks/late_acknowledgement_keeps_event_loop_on_tcp.py`

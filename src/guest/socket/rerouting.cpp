@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "guest/link/mailbox.hpp"
+#include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
 #include "protocol/wire/socket_map.hpp"
 
@@ -73,14 +74,24 @@ bool was_acknowledged_after_look(const channel::Ring& ring, const tcp_info& info
   return ((now - age - drift - ring.stamp.load()) & kLookBits) < kLookBits / 2;
 }
 
-// A reply by ring can beat the acknowledgement of its request every time, and keep each next one on TCP.
-void await_acknowledgement_now_and_then(Socket& socket) {
+// The kernel gives the largest number until it has measured one.
+int64_t shortest_round_trip(int descriptor) {
+  tcp_info info{};
+  get_option(descriptor, IPPROTO_TCP, TCP_INFO, info);
+  return info.tcpi_min_rtt * kMicrosecond;
+}
+
+// A reply by ring can beat the acknowledgement of its request every time, and keep each next one on TCP. A
+// write that may not sleep yields as it would for a full ring, if the path can answer in that time.
+void await_acknowledgement_now_and_then(Socket& socket, bool may_sleep) {
   constexpr uint8_t kFirstToWait = 4;
-  constexpr int64_t kLongest = 4 * kMillisecond;
+  const int64_t longest = (may_sleep ? 4 : 2) * kMillisecond;
   const uint8_t writes = ++socket.flow.rerouting.early_writes;
   if (writes < kFirstToWait || !std::has_single_bit(writes)) return;
-  const int64_t until = rough_now() + kLongest;
-  while (queued_bytes(socket.descriptor, SIOCOUTQ) != 0 && rough_now() < until) nap(50 * kMicrosecond);
+  if (!may_sleep && (!spinning_is_allowed || shortest_round_trip(socket.descriptor) > longest)) return;
+  const int64_t until = rough_now() + longest;
+  while (queued_bytes(socket.descriptor, SIOCOUTQ) != 0 && rough_now() < until)
+    may_sleep ? nap(50 * kMicrosecond) : static_cast<void>(sys(SYS_sched_yield));
 }
 
 }  // namespace
@@ -124,7 +135,7 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   if (tcp.is_confirmed) return true;
   if (TcpLead& lead = socket.flow.writing_lead; !lead.is_reached(tcp.bytes))
     return lead.note_write(tcp.bytes), false;
-  if (may_sleep) await_acknowledgement_now_and_then(socket);
+  await_acknowledgement_now_and_then(socket, may_sleep);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
