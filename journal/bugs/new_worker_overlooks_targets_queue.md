@@ -10,15 +10,17 @@ But the answers to its predecessor's pings were still coming out of the queue. T
 
 **Fix.** A host counts as behind until it has answered something that this agent asked.
 
-**It is still open.** After that fix had passed 20 runs, a whole run of the suite showed the reset again, now 3.7 s after the worker's start. That is one trip through the queue.
-We infer from that timing that the host's first answer ends the wait, while its announcement, which went to the last worker, has yet to be sent again. No cure has been tried for this.
-The script cannot force it, so the suite runs only its control.
+**Second cause.** After that fix had passed 20 runs, a whole run of the suite showed the reset again, now 3.7 s after the worker's start. That is one trip through the queue.
+The host's first answer ended the wait. But it repeats its announcement only once the two agents have a session, which takes a second trip.
+
+**Second fix.** The answer must be to something that was asked at least 0.6 s after both the agent's start and the session's.
 
 **Wrong guess.** We first asked only for any answer, which the late ones are too.
 
-**Cost.** After a worker's start, the error for a VM that died in a migration waits for one round trip with each host that has been probed, or for the verdict on it.
+**Cost.** After a worker's start, the error for a VM that died in a migration waits for one round trip with each host that has been probed, or for the verdict on it. Behind a queue it waits for two, and 0.6 s more.
 
 **Tests.** `tests/bugs/migration/new_worker_overlooks_targets_queue.py`, which showed the bug in only some runs, and that seed in `tests/fleet/second_faults_test.cpp`, which always did.
+`LateNews.OfAnArrivalBehindAQueueIsAwaitedByANewAgent` there forces the second cause.
 
 ## Fresh schedules
 

@@ -25,6 +25,7 @@ namespace nearwire::sockets {
 namespace {
 
 constexpr unsigned kHasCarrier = 1U << 16;  // IFF_LOWER_UP, whose header clashes with <net/if.h>
+constexpr unsigned kPassesPackets = kHasCarrier | IFF_RUNNING;
 
 std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> links_and_addresses(int netns) {
   const base::NetnsVisit visit(netns);
@@ -178,7 +179,7 @@ std::optional<bool> has_carrier(int netns) {
   std::optional<bool> found;
   for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
     if ((entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
-    if ((entry->ifa_flags & kHasCarrier) != 0) return true;
+    if ((entry->ifa_flags & kPassesPackets) == kPassesPackets) return true;
     found = false;
   }
   return found;

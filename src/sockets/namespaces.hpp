@@ -35,7 +35,8 @@ std::vector<Address> link_local_addresses(int netns);
 std::map<std::string, uint64_t> packets_sent(int netns);
 // That takes no lock either. The kernel brings it up to date a while after a carrier has changed.
 bool has_running_link(int netns);
-// Whether one of its links besides the loopback has a carrier. Nothing if it has no such link.
+// Whether one of its links besides the loopback has a carrier. Nothing if it has no such link. A new carrier
+// counts once the link is running, since until then its queue and its bridge's port pass nothing.
 std::optional<bool> has_carrier(int netns);
 inline bool is_unplugged(int netns) {
   return has_carrier(netns) == false;

@@ -299,6 +299,28 @@ TEST(LateNews, OfAPeerWhoseAgentWasAwayForAMinuteFindsALostReset) {
   EXPECT_FALSE(fleet.sockets[socket].open());
 }
 
+// The VM is paused, so only its announcement can save it.
+TEST(LateNews, OfAnArrivalBehindAQueueIsAwaitedByANewAgent) {
+  for (const Time depth : {1500ms, 2500ms, 3600ms}) {
+    for (Time replaced = 600ms; replaced < depth; replaced += 130ms) {
+      Simulation fleet(3, 2, test_seed(), kSockets);
+      const size_t socket = fleet.connect(0, 3);
+      const size_t moved = fleet.run_of(3);
+      fleet.connect(1, 2, Traffic::kDatagrams);
+      fleet.machines[1].queue_out = depth;
+      fleet.run(5s);
+      fleet.runs[moved].frozen = true;
+      fleet.lose_in_transit(3, 0);
+      fleet.runs[moved].host = 1;
+      fleet.arrive(moved, 1);
+      fleet.run(replaced);
+      fleet.restart_agent(0, true);
+      fleet.run(15s);
+      EXPECT_TRUE(fleet.sockets[socket].open()) << depth.count() << " " << replaced.count();
+    }
+  }
+}
+
 TEST(Schedules, WithNewAgentsThatOnceOverlookedAQueueOrALostResetDoSoNoLonger) {
   for (const int seed : {44024235, 131007495}) {
     const Played played = play_schedule(3, seed, Repertoire::kLives);

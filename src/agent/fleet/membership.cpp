@@ -360,10 +360,13 @@ std::optional<Endpoint> Membership::bridge_to(const Endpoint& host) const {
 }
 
 // A new agent does not yet know who hears a host that has never answered it, unless its predecessor has
-// asked. What comes out of a queue meanwhile was meant for that predecessor.
+// asked. What comes out of a queue meanwhile was meant for that predecessor. A host repeats its news only
+// after the greeting and the start of the session, so an answer that left before those proves nothing.
 bool Membership::is_any_behind(Time asked, Time now) const {
-  return std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
+  return std::ranges::any_of(debts_, [&](const auto& debt) {
+    const Endpoint& host = debt.first;
     const Member& member = members_.at(host);
+    if (!is_unanswered(host, std::max(asked, std::max(first_tick_, member.met) + kPressingAt))) return false;
     // A machine that stands still keeps what it took in just before, and takes in nothing more.
     if (excused_until(host, now) == now && answered_until(host, now) == kForever)
       return member.prompt > asked - kErrorDue;

@@ -112,8 +112,8 @@ class Membership {
   // Somebody's connections are at stake, so this host listens for a silent one's VMs again.
   void reopen(const Endpoint& host, Time now);
 
-  // Another agent can be asked from now on.
-  void note_witness();
+  // The host's agent can be asked from now on.
+  void note_session(const Endpoint& host, Time now);
   // Answers an inquiry, and probes `host` so as to know more next time.
   WitnessReport testify(const Endpoint& host, const Endpoint& inquirer, bool is_alarm, Time now);
   // Takes in what `witness` said at `sent`, in answer to an inquiry made at `inquired`. Returns as `heard`.
@@ -182,6 +182,7 @@ class Membership {
     Time heard = kNever;        // by this agent itself, last
     Time prompt = kNever;       // see note_prompt
     Time answered = kNever;     // when the last answer came
+    Time met = kNever;          // when the present session with its agent began
     bool has_answered = false;  // a question of this agent's own
     bool is_reachable = false;
     bool is_mute = false;

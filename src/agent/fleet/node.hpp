@@ -169,7 +169,7 @@ class Node {
   Time date(const Message& message, OtherHost& sender, Time now);
   [[nodiscard]] Time earliest_arrival(Time now) const;
   void note_return(const Endpoint& host, Time now);
-  void begin_session(const Endpoint& host, OtherHost& peer);
+  void begin_session(const Endpoint& host, OtherHost& peer, Time now);
   void read_header(const Message& message, OtherHost& peer, Time now);
   void act_on(const Incoming& incoming, OtherHost& peer, Time now);
   void take_roster(const Message& roster);

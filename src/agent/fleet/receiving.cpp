@@ -48,7 +48,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
     note_return(from, now);
   if (through && membership_.heard(*through, heard)) note_return(*through, now);
   if (admission == PeerLink::Admission::kNewSession) {
-    begin_session(from, sender);
+    begin_session(from, sender, now);
     last_gap_ = now;  // its VMs may be far older than the news of them
   }
   read_header(*message, sender, now);
@@ -86,13 +86,13 @@ Time Node::earliest_arrival(Time now) const {
   return last_tick_ != kNever && now >= tick_due_ + kTick && now - last_tick_ >= kHeldUp ? last_tick_ : now;
 }
 
-void Node::begin_session(const Endpoint& host, OtherHost& peer) {
+void Node::begin_session(const Endpoint& host, OtherHost& peer, Time now) {
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
   peer.answer_due = true;  // its answer shows that it trusts this session too
   awaited_.erase(host);
-  membership_.note_witness();
+  membership_.note_session(host, now);
   if (membership_.would_observe(host)) directory_.remind(host);
 }
 

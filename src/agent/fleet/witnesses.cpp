@@ -15,9 +15,10 @@ constexpr size_t kMostRepeats = 4;
 }  // namespace
 
 // An agent that starts behind a queue has had no witness to ask until now.
-void Membership::note_witness() {
+void Membership::note_session(const Endpoint& host, Time now) {
+  members_.at(host).met = now;
   if (std::exchange(has_witness_, true)) return;
-  for (auto& [host, doubt] : doubts_) doubt.pressed_at = std::max(doubt.pressed_at, last_tick_);
+  for (auto& [other, doubt] : doubts_) doubt.pressed_at = std::max(doubt.pressed_at, last_tick_);
 }
 
 WitnessReport Membership::testify(const Endpoint& host, const Endpoint& inquirer, bool is_alarm, Time now) {

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Status: open
+# Status: fixed
 # Needs: quiet
-# Fault: If a VM migrates to a host behind a network queue of some seconds, and the worker of its partner's host is replaced meanwhile, their connection is sometimes reset.
-# Harm: reset
-# Rank: 63
-# Tries: 0
 """A server migrates to a host whose uplink has a queue of 3.6 s, in which its announcement waits. The worker of its
 client's host is killed meanwhile. In some runs the next one gives the server up before it has the announcement,
 and resets the healthy connection.

@@ -26,8 +26,7 @@ constexpr int kEagerChallenges = 20;
 constexpr int kLazyChallenges = 80;
 constexpr Time kLazyChallengeDelay = 2s;
 constexpr Time kLastChallengeDelay = 1min;
-constexpr Time kPromptNote = 100ms;         // after a death, too soon for a next owner to have connections
-constexpr Time kUnpluggedLookFrom = 500ms;  // of asking. Most doubts end sooner, and the look takes a lock
+constexpr Time kPromptNote = 100ms;  // after a death, too soon for a next owner to have connections
 
 // A finished socket comes last, since its peer may have rightly forgotten it, and would answer with a reset.
 bool heard_earlier(const ListedSocket* one, const ListedSocket* other) {
@@ -107,7 +106,7 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
     if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
     open.due = open.second_look > now + kGrain ? open.second_look : kForever;
-    if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
+    if (open.was_held_up(listing)) open.discount(listing.began - open.planned);
     if (is_querying) open.query_before = now - kLately;
     if (!sockets.empty()) {
       for (const ListedSocket* socket : sockets) {
@@ -125,6 +124,10 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   }
   ask(to_ask, orders);
   return orders;
+}
+
+bool SweepPlanner::OpenCase::was_held_up(const SocketListing& listing) const {
+  return listing.began > planned + kLately;
 }
 
 // Nothing was asked while the agent stood still.
@@ -379,7 +382,10 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     return false;
   }
   // Questions from before the agent stood still say nothing of the sockets that there are now.
-  if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
+  if (!open.asked_since || now - open.last_asked > kStaleQuestion) {
+    open.asked_since = now;
+    open.looks_at_link = 0;
+  }
   open.last_asked = now;
   const std::map<uint64_t, Time> earlier = std::exchange(open.first_asked, {});
   for (const ListedSocket* socket : sockets) {
@@ -388,8 +394,13 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
   }
   const bool is_lost = ruling.presumption == Presumption::kLost;
-  if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom))
+  if (open.looks_at_link == 0 || (open.looks_at_link == 1 && open.was_held_up(listing)))
+    open.first_look = now;
+  // Most doubts end with the first questions, and the look may take a lock.
+  if (ruling.rests_on_asking && (is_lost || now + kGrain >= *open.asked_since + kTick)) {
     hearing.look_for_link();
+    ++open.looks_at_link;
+  }
   // A link that has just come back may first have to find its neighbours. What has answered just after a
   // death may be a next owner too.
   const bool has_spoken =
@@ -399,8 +410,11 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   const Time least_asking = heard >= ruling.successor_from || (has_spoken && is_idle) || ruling.owes_bytes()
                                 ? kAskingThroughACut
                                 : kTick;
+  // The link may also have come back before anybody looked.
+  const bool is_link_new = ruling.has_vanished() && heard + kPressingAt < open.first_look;
+  const Time plugged = std::max(open.unplugged, is_link_new ? open.first_look : kNever);
   const Time spared_from =
-      std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
+      std::max(ruling.rests_on_asking ? plugged : kNever, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingThroughACut &&
                  listing.began + kGrain >= *open.asked_since + least_asking &&
                  ruling.answered_until >= *open.asked_since;
