@@ -77,10 +77,8 @@ Checkpoints::Checkpoints(asio::io_context& loop, Registry& registry, fleet::Cras
   // Once the registry has its VMs back.
   asio::post(loop, [this] {
     look_after_loose_ends();
-    const std::vector<fleet::AddressRecord> awaited = crashes_.awaited();
     for (const auto& [name, vm] : registry_.members()) {
-      if (vm->netns && std::ranges::count(awaited, vm->run, &fleet::AddressRecord::incarnation) == 0)
-        begin_watch_for_dump(*vm);
+      if (vm->netns && !is_awaited(*vm)) begin_watch_for_dump(*vm);
     }
   });
   if (state_folder != control::kMachineStateFolder) return;
@@ -235,6 +233,10 @@ void Checkpoints::tie_up_loose_ends() {
   }
 }
 
+bool Checkpoints::is_awaited(const Vm& vm) const {
+  return std::ranges::count(crashes_.awaited(), vm.run, &fleet::AddressRecord::incarnation) != 0;
+}
+
 void Checkpoints::begin_watch_for_dump(const Vm& vm) {
   if (vm.spec.pid != 0 && life::has_departed(vm.state) && watched_.emplace(vm.id, vm.admission).second)
     watch_for_dump(vm.id, vm.admission, false);
@@ -264,7 +266,9 @@ void Checkpoints::watch_for_dump(VmId id, uint64_t admission, bool was_traced) {
   // One that is ending has no memory.
   if (!is_away || std::strtoul(process.read("statm").c_str(), nullptr, 10) == 0)
     return void(watched_.erase({id, admission}));
-  const bool is_traced = tracer != 0 && Process(tracer).read("comm") == "criu\n";
+  // A time that the caller has given stands.
+  const bool is_traced =
+      tracer != 0 && Process(tracer).read("comm") == "criu\n" && (was_traced || !is_awaited(*vm));
   if (is_traced != was_traced) crashes_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
   after(loop_, pause, [=, this] { watch_for_dump(id, admission, is_traced); });
 }

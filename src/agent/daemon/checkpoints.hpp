@@ -48,6 +48,7 @@ class Checkpoints {
   [[nodiscard]] const Vm& departed(const std::string& name) const;
   void detach(const Vm& vm, const Respond& respond);
   void checkpoint(const Vm& vm, const nlohmann::json& request, const Respond& respond);
+  [[nodiscard]] bool is_awaited(const Vm& vm) const;
   [[nodiscard]] bool has_awaited_address(const control::VmSpec& vm) const;
   void stop_putting_off(uint64_t netns_cookie);
   void note_departure(const Vm& vm, bool is_for_dump);

@@ -78,7 +78,12 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
   const Time seen_alive = arrival == Arrival::kRestored  ? inherited_watch_
                           : resident.anchor.started != 0 ? steady_now()
                                                          : kNever;
-  vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed},
+  // If it has to be announced again, the end of a dumped VM's process must still count for nothing.
+  Resident claimed = resident;
+  for (const AddressRecord& record : hosted(resident)) {
+    if (departed && record.is_awaited()) claimed.anchor = record.anchor;
+  }
+  vms_[vm.name] = {{resident, node_.welcome(claimed, arrival, steady_now()), departed},
                    vm.admission,
                    seen_alive,
                    is_host,
