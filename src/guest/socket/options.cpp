@@ -254,6 +254,17 @@ void bring_forward(uint32_t& milliseconds_ago, int64_t happened_at) {
   milliseconds_ago = static_cast<uint32_t>(std::min<int64_t>(milliseconds_ago, ago));
 }
 
+// For a sum with the kernel's count. Only a turn settles the hand-back of a holder that has died in it.
+size_t bytes_that_kernel_lacks(Socket& socket) {
+  if (socket.saved.load() != nullptr) {
+    const InTurn turn(socket, socket.in.turn);
+    if (SavedBytes* saved = socket.saved.load();
+        saved != nullptr && find_mark(socket.descriptor, wire::kAskedMark))
+      SavedBytes::Turn::briefly(*saved, socket.descriptor);
+  }
+  return buffered_bytes(socket);
+}
+
 // Ring bytes count as sent, acknowledged and received, at the time of their writing.
 void add_rings_to_info(Socket& socket, const Call& call) {
   tcp_info info{};
@@ -265,7 +276,7 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   if (socket.has(Fact::kWasReset)) info.tcpi_state = static_cast<uint8_t>(TcpState::kClosed);
   info.tcpi_bytes_sent += socket.out.ring_bytes;
   info.tcpi_bytes_acked += socket.out.ring_bytes;
-  info.tcpi_bytes_received += socket.in.ring_bytes + buffered_bytes(socket);
+  info.tcpi_bytes_received += socket.in.ring_bytes + bytes_that_kernel_lacks(socket);
   const int64_t arrived_at = slot != nullptr ? last_arrival(socket, socket.incoming(*slot)) : socket.read_at;
   const int64_t written_at =
       std::max(socket.written_at, slot != nullptr ? rough_time_of(stamp_of(socket.outgoing(*slot))) : 0);
@@ -298,7 +309,7 @@ long count_unread(Socket& socket, const Call& call, uint32_t request) {
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
   if (request == FIONREAD && value > 0 && bar_if_urgent_data_waits(socket)) return kHandBackFirst;
   // Some of them may have moved to the kernel's queue meanwhile.
-  if (const size_t now = value > 0 ? buffered_bytes(socket) : buffered; now < buffered) {
+  if (const size_t now = value > 0 ? bytes_that_kernel_lacks(socket) : buffered; now < buffered) {
     // The kernel's count may be from before they moved. Any that are left are counted last, and so only once.
     if (const long again = make_intact(socket, call); again != 0) return again;
     copy(&value, pointer<void>(call.arg[2]), sizeof value);
