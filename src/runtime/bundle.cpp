@@ -110,19 +110,27 @@ std::optional<Pod> Bundle::pod() const {
   return pod_of(annotations());
 }
 
-std::optional<bool> Bundle::wish() const {
+std::optional<bool> Bundle::wish(const std::string& id) const {
   if (const std::optional<bool> annotated = wish_in(annotation(kEnabled))) return annotated;
   // The operator may have said the same as the image.
   if (!wish_in(doubted_.value(kEnabled, "")).value_or(true)) return false;
-  return wish_in(variable_of(config_.at("process"), kEnabledVariable).value_or(""));
+  const std::string word = variable_of(config_.at("process"), kEnabledVariable).value_or("");
+  if (const std::optional<bool> said = wish_in(word); said != true) return said;
+  const std::string variable = std::string(kEnabledVariable) + word;
+  const bool is_operators = !pod() && (podmans_image_lacks(variable, file_.parent_path(), root()) ||
+                                       dockers_image_lacks(variable, hostname_file(), id));
+  return is_operators ? std::optional(true) : std::nullopt;
+}
+
+fs::path Bundle::hostname_file() const {
+  const json mount = last_mount_at("/etc/hostname");
+  return mount.is_null() ? "" : mount.value("source", "");
 }
 
 // Some engines show it only at `create`.
 std::string Bundle::default_name(const std::string& id) const {
-  const json hostname_file = last_mount_at("/etc/hostname");
   for (const std::string& name :
-       {annotation("nerdctl/name"), name_from_conmon(getppid()),
-        name_from_docker(hostname_file.is_null() ? "" : hostname_file.value("source", ""), id)}) {
+       {annotation("nerdctl/name"), name_from_conmon(getppid()), name_from_docker(hostname_file(), id)}) {
     if (!name.empty()) return name;
   }
   constexpr size_t kRandomIdSize = 64;

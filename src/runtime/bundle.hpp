@@ -16,8 +16,9 @@ class Bundle {
   explicit Bundle(const std::filesystem::path& folder);
 
   // Whether the container asks for Nearwire, by nearwire/enabled or NEARWIRE_ENABLED. It is empty if neither
-  // is set. Throws if the value is not true or false.
-  [[nodiscard]] std::optional<bool> wish() const;
+  // is set, or if an image or a pod may have set the variable to true. Throws if the value is not true or
+  // false.
+  [[nodiscard]] std::optional<bool> wish(const std::string& id) const;
 
   // Rewrites the file, so that the container is registered when it starts. Where that cannot harm it, it also
   // gets Nearwire's files, and its program is put under Nearwire.
@@ -54,6 +55,7 @@ class Bundle {
   [[nodiscard]] std::string annotation(const std::string& key) const;
   [[nodiscard]] std::optional<Pod> pod() const;
   [[nodiscard]] std::string default_name(const std::string& id) const;
+  [[nodiscard]] std::filesystem::path hostname_file() const;  // on the host. Empty if none is mounted
   [[nodiscard]] std::string name() const;
   [[nodiscard]] std::string tenant() const;
   [[nodiscard]] std::filesystem::path root() const;

@@ -23,11 +23,16 @@ inline std::string name_from_conmon(pid_t process) {
 
 // Docker keeps a folder for each container, from which it mounts /etc/hostname. That may be the folder of
 // another, whose network this one shares. Empty for any other engine.
-inline std::string name_from_docker(const std::filesystem::path& hostname_file, const std::string& id) {
+inline std::string field_from_docker(const std::filesystem::path& hostname_file, const std::string& id,
+                                     const char* field) {
   if (!hostname_file.is_absolute()) return "";
   std::ifstream file(hostname_file.parent_path().parent_path() / id / "config.v2.json");
   const auto container = nlohmann::json::parse(file, nullptr, false);
-  const std::string name = container.is_object() ? container.value("Name", "") : "";
+  return container.is_object() ? container.value(field, "") : "";
+}
+
+inline std::string name_from_docker(const std::filesystem::path& hostname_file, const std::string& id) {
+  const std::string name = field_from_docker(hostname_file, id, "Name");
   return name.starts_with('/') ? name.substr(1) : name;
 }
 

@@ -12,4 +12,11 @@ namespace nearwire::runtime {
 nlohmann::json images_annotations(const nlohmann::json& annotations, const std::filesystem::path& bundle,
                                   const std::filesystem::path& root);
 
+// An image gives variables too. These are true only if the container is that engine's, and its image is shown
+// to lack `variable`, which is NAME=VALUE.
+bool podmans_image_lacks(const std::string& variable, const std::filesystem::path& bundle,
+                         const std::filesystem::path& root);
+bool dockers_image_lacks(const std::string& variable, const std::filesystem::path& hostname_file,
+                         const std::string& id);
+
 }  // namespace nearwire::runtime
