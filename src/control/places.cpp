@@ -14,8 +14,12 @@
 
 namespace nearwire::control {
 
-std::string machines_tenant() {
-  std::string boot = base::read_file("/proc/sys/kernel/random/boot_id");
+const std::string& boot_id() {
+  static const std::string id = base::read_file("/proc/sys/kernel/random/boot_id");
+  return id;
+}
+
+std::string machines_tenant(std::string boot) {
   std::erase_if(boot, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
   return "host-" + boot;
 }

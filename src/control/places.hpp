@@ -11,8 +11,10 @@ inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
 // Each agent has its live state in a folder here, to which its state folder links.
 inline constexpr char kStoresFolder[] = "/run/nearwire/live";
 
+const std::string& boot_id();
+
 // The tenant of this machine's containers and services, unless they name one.
-std::string machines_tenant();
+std::string machines_tenant(std::string boot = boot_id());
 // For a VM whose tenant is in doubt, and which so shares with nobody. `id` tells it from all others.
 std::string tenant_of_its_own(const std::string& id);
 

@@ -58,9 +58,11 @@ struct Grant {
   std::vector<std::string> holders{};  // if it is a container's
   std::string given{};                 // the tenant that the container would have had
   bool has_stopped = false;            // after a plain removal, the name is free for another VM
-  int64_t noted = 0;                   // on the steady clock
+  int64_t noted = 0;                   // on the steady clock. Negative if that was in an earlier boot
+  bool is_hosts = false;               // the VM was the machine's own namespace
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted,
+                                                is_hosts)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {
@@ -100,6 +102,7 @@ class RecordTable {
  public:
   // The lists of Records, whose members each have a row.
   enum class List { kVms, kReleased, kUnseenDeaths, kFormer };
+  static constexpr std::string_view kGrants = "grants/";  // how their keys begin
 
   explicit RecordTable(std::filesystem::path file) : table_(std::move(file)) {}
 

@@ -475,6 +475,8 @@ json Host::add(const json& request, Registry::Entrance entrance) {
         std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
     if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
     if (!waiting.empty()) spec.tenant = waiting[0].vm.tenant;
+    if (const Grant* const grant = is_automatic && !is_containers ? orders_.grant_of_host() : nullptr)
+      spec.tenant = grant->tenant;
     const bool is_ordered =
         order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name);
     if (is_ordered) spec.tenant = order->tenant;

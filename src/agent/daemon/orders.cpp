@@ -99,11 +99,14 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
 void Orders::note_grant(const VmRecord& vm) {
   const std::string given = vm.enrolments.empty() ? "" : vm.enrolments[0].vm.tenant;
   const bool is_default = vm.spec.tenant == given;
-  const Grant grant{vm.spec.name, vm.spec.tenant, holders_of(vm.enrolments), given};
+  Grant grant{vm.spec.name, vm.spec.tenant, holders_of(vm.enrolments), given};
+  grant.is_hosts = is_hosts(vm.spec.netns);
   const Grant* const known = vm.enrolments.empty() ? grant_of(vm.spec.name) : nullptr;
-  if (known != nullptr && known->tenant == grant.tenant && !known->has_stopped) return;
+  if (known != nullptr && known->tenant == grant.tenant && known->is_hosts == grant.is_hosts &&
+      !known->has_stopped)
+    return;
   erase_grants([&](const Grant& each) {
-    return !common_id(each.holders, vm.enrolments).empty() ||
+    return !common_id(each.holders, vm.enrolments).empty() || (grant.is_hosts && each.is_hosts) ||
            (is_default && each.name == vm.spec.name && each.holders.empty() == vm.enrolments.empty());
   });
   if (!is_default) put(grant);
@@ -148,6 +151,11 @@ const Order* Orders::with_tenant(uint64_t netns_cookie) const {
 
 const Grant* Orders::grant_of(const std::string& name) const {
   const auto found = grants_.find(RecordTable::key_of(Grant{name}));
+  return found != grants_.end() ? &found->second : nullptr;
+}
+
+const Grant* Orders::grant_of_host() const {
+  const auto found = std::ranges::find_if(grants_, [](const auto& entry) { return entry.second.is_hosts; });
   return found != grants_.end() ? &found->second : nullptr;
 }
 

@@ -1,7 +1,8 @@
 // What an operator has said of a VM. The agent alone holds that, apart from the VM, which may be removed and
 // registered again many times. Each registration that nobody has ordered is amended by it.
 //
-// An order is about one namespace. A grant outlasts that, and gives the VM its tenant in the next one.
+// An order is about one namespace. A grant outlasts that and a reboot, and gives the VM its tenant in the
+// next.
 #pragma once
 
 #include "agent/broker/registry.hpp"
@@ -28,6 +29,8 @@ class Orders {
   [[nodiscard]] const Order* with_tenant(uint64_t netns_cookie) const;
   // Null unless the last VM of that name, which was no container, has been given a tenant.
   [[nodiscard]] const Grant* grant_of(const std::string& name) const;
+  // The same for the host's own namespace, whatever it was called.
+  [[nodiscard]] const Grant* grant_of_host() const;
   [[nodiscard]] bool is_removed(uint64_t netns_cookie) const;
   void amend(control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments);
   // The same for the host's own namespace, which a service registers.

@@ -20,6 +20,7 @@ namespace nearwire::agent {
 namespace {
 
 namespace fs = std::filesystem;
+using control::boot_id;
 using nlohmann::json;
 
 constexpr char kLinkName[] = "live";        // in the state folder, to the store
@@ -37,11 +38,6 @@ constexpr std::chrono::milliseconds kLongestExport{500};  // on a disk that has 
 
 int64_t steady_now() {
   return std::chrono::steady_clock::now().time_since_epoch().count();
-}
-
-const std::string& boot_id() {
-  static const std::string id = base::read_file("/proc/sys/kernel/random/boot_id");
-  return id;
 }
 
 // A machine may have several hosts, each of which is a network namespace.
@@ -150,6 +146,13 @@ std::optional<Records> newest_of(const std::vector<std::string>& documents, int6
   return newest;
 }
 
+// `newest_of` has warned of a document that is damaged.
+std::vector<Grant> grants_of_document(const fs::path& state_folder) try {
+  return grants_in(json::parse(read_if_there(state_folder / kDocumentName)));
+} catch (const json::exception&) {
+  return {};
+}
+
 // The fleet's files and the notes, by their paths in the store.
 std::map<fs::path, std::string> other_files_in(const fs::path& state_folder) {
   std::map<fs::path, std::string> files;
@@ -185,6 +188,7 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
       stall_(loop),
       disk_(loop) {
   take_over(briefing);
+  if (records_.table().rows().empty()) recall_grants(briefing.records.empty());
   records_.put("opened", opened_);
   if (!records_.table().rows().contains("lease_key")) records_.put("lease_key", LeaseSigner::make_key());
   if (lseek(totals_file, 0, SEEK_END) == 0) {
@@ -226,6 +230,15 @@ void Store::take_over(const Briefing& briefing) {
   }
   records_.replace(*records);
   disk_.add([notes = state_folder_ / kNotesName] { remove_all(notes); });
+}
+
+// Nothing else outlasts a reboot.
+void Store::recall_grants(bool has_new_supervisor) {
+  std::vector<Grant> grants = lasting_grants_.read();
+  if (grants.empty() && has_new_supervisor) grants = grants_of_document(state_folder_);
+  base::Table::Rows rows;
+  for (const Grant& grant : grants) rows[RecordTable::key_of(grant)] = json(grant).dump();
+  if (!rows.empty()) records_.table().replace(std::move(rows));
 }
 
 // Unless somebody waits for it, it takes a twentieth of a core at most, however many VMs there are.
@@ -271,6 +284,7 @@ void Store::begin_export() {
 }
 
 void Store::when_stored(std::function<void()> done) {
+  lasting_grants_.save(records_.table().rows());
   const uint64_t version = records_.table().version();
   if (!is_worth_waiting_ || (exported_ == version && !is_exporting_)) return done();
   waiting_.emplace(version, std::move(done));
@@ -311,6 +325,7 @@ void Store::repair() {
     }
   }
   records_.table().repair();
+  lasting_grants_.save(records_.table().rows());
   export_changes();
   if (*is_unpublished_ && disk_.await_idle({})) publish();
 }
@@ -338,7 +353,9 @@ json Store::close(bool is_last) {
       base::replace_file(state / kTotalsFileName, {base::read_file(store / kTotalsFileName)}, kPrivate);
     });
   }
+  lasting_grants_.save(records_.table().rows());
   disk_.await_idle(std::chrono::milliseconds(is_last ? 500 : 100));
+  if (is_last) lasting_grants_.await_saving(kLongestExport);
   end_waits();
   return document;
 }

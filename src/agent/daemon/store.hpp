@@ -14,6 +14,7 @@
 
 #include "agent/broker/records.hpp"
 #include "agent/common/errands.hpp"
+#include "agent/daemon/lasting_grants.hpp"
 #include "agent/daemon/tether.hpp"
 
 namespace nearwire::agent {
@@ -45,6 +46,7 @@ class Store {
 
  private:
   void take_over(const Briefing& briefing);
+  void recall_grants(bool has_new_supervisor);
   void begin_export();
   void end_waits(uint64_t up_to_version = UINT64_MAX);
 
@@ -53,6 +55,7 @@ class Store {
   std::filesystem::path folder_;
   base::Descriptor lock_;
   RecordTable records_;
+  LastingGrants lasting_grants_{state_folder_};
   int64_t opened_;  // on the steady clock
   asio::steady_timer export_pause_;
   asio::steady_timer stall_;                                // expires if an export takes too long
