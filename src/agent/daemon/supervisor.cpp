@@ -88,6 +88,14 @@ bool is_runnable(pid_t process) {
   return Process(process).read("status").find("\nState:\tR") != std::string::npos;
 }
 
+// For a worker that cannot be reaped yet. The last field of its `stat` is the status of its main thread.
+int give_up_on(pid_t worker) {
+  const std::string stat = Process(worker).read("stat");
+  const int status = std::atoi(stat.substr(stat.rfind(' ') + 1).c_str());
+  kill(worker, SIGKILL);
+  return status != 0 ? status : W_EXITCODE(0, SIGKILL);
+}
+
 // Whether it waits for the lock on links, or for a grace period. Others on the machine decide how long that
 // takes, and not even SIGKILL ends the wait, so no successor could start sooner.
 bool waits_for_whole_machine(pid_t process) {
@@ -196,7 +204,7 @@ class Supervisor {
       const auto wait = tether_ ? kHeartbeat + kHeartbeat / 10 : kLongestExit;
       if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) {
         // Its descriptors are closed, so the threads that are stuck in it are in nobody's way (closer.hpp).
-        if (!tether_) return kill(worker_, SIGKILL), W_EXITCODE(0, SIGKILL);
+        if (!tether_) return give_up_on(worker_);
         ++missed;
         missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
         if (waits_for_whole_machine(worker_)) {
