@@ -1,5 +1,8 @@
 #include "doctor/pings.hpp"
 
+#include <net/if.h>
+#include <sys/ioctl.h>
+
 #include <thread>
 
 #include "agent/daemon/configuration.hpp"
@@ -13,6 +16,16 @@
 namespace nearwire::doctor {
 
 using sockets::Address;
+
+namespace {
+
+// In the socket's namespace. A host cannot ping itself without it.
+bool has_loopback(int socket) {
+  ifreq link{{"lo"}, {}};
+  return ioctl(socket, SIOCGIFFLAGS, &link) == 0 && (link.ifr_flags & IFF_UP) != 0;
+}
+
+}  // namespace
 
 std::set<Address> hosts_deaf_to_pings(const std::filesystem::path& state_folder) try {
   constexpr int kRounds = 20;
@@ -29,6 +42,7 @@ std::set<Address> hosts_deaf_to_pings(const std::filesystem::path& state_folder)
   const sockets::EchoSocket echoes =
       base::in_netns(sockets::open_netns(fmt::format("/proc/{}/ns/net", worker)).get(),
                      [&] { return sockets::EchoSocket(own.family()); });
+  if (!hosts.empty() && has_loopback(echoes.descriptor())) hosts.insert(own);
   const sockaddr_storage name = sockets::Endpoint{own, 0}.name(own.family());
   if (bind(echoes.descriptor(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
   const auto hear = [&] {
