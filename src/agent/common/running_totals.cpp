@@ -63,6 +63,8 @@ Figures& RunningTotals::account(const std::string& vm) {
     found = index_.emplace(vm, entry).first;
   }
   found->second->last_use = ++book_->uses;
+  if (uncopied_.empty() && changed_) changed_();
+  uncopied_.insert(found->second);
   return found->second->figures;
 }
 
@@ -116,10 +118,17 @@ std::map<std::string, Figures> RunningTotals::vms() const {
   return all;
 }
 
-std::optional<std::string> RunningTotals::take_copy() {
-  if (std::exchange(uses_at_copy_, book_->uses) == book_->uses) return std::nullopt;
-  return std::string(reinterpret_cast<const char*>(book_.get()),
-                     offsetof(Layout<Figures>, accounts) + index_.size() * sizeof(Account));
+bool RunningTotals::update_copy(int file, bool is_new) {
+  const auto write = [&](const void* part, size_t size) {
+    const off_t place = static_cast<const char*>(part) - reinterpret_cast<const char*>(book_.get());
+    return std::cmp_equal(pwrite(file, part, size, place), size);
+  };
+  const std::set<const Account*> changed = std::exchange(uncopied_, {});
+  constexpr size_t kHead = offsetof(Layout<Figures>, accounts);
+  const size_t whole = kHead + index_.size() * sizeof(Account);
+  if (is_new) return write(book_.get(), whole) && ftruncate(file, static_cast<off_t>(whole)) == 0;
+  return write(book_.get(), kHead) &&
+         std::ranges::all_of(changed, [&](const Account* each) { return write(each, sizeof *each); });
 }
 
 }  // namespace nearwire::agent

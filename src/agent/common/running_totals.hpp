@@ -1,13 +1,14 @@
 // The running totals of the host and of each VM that has been on it. They live in a memfd that the
-// supervisor keeps, so that adding costs nothing, needs no disk, and a killed worker loses nothing. A copy in
-// the store is where the next supervisor starts from.
+// supervisor keeps, so that adding costs nothing, needs no disk, and a killed worker loses nothing. Each
+// change is soon written to a copy in the store, which is where the next supervisor starts from.
 #pragma once
 
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
-#include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -64,8 +65,10 @@ class RunningTotals {
   [[nodiscard]] Figures of(const std::string& vm) const;
   [[nodiscard]] Pace pace(const std::string& vm) const;
   std::span<Progress> progress() { return book_->progress; }
-  // The content of the copy, if it has changed since the last call.
-  std::optional<std::string> take_copy();
+  // `call` is called at the first change since `update_copy`.
+  void when_changed(std::function<void()> call) { changed_ = std::move(call); }
+  // Writes what has changed since the last call, or everything if `is_new`. False if that fails.
+  bool update_copy(int file, bool is_new);
 
  private:
   template <typename Counts>
@@ -93,7 +96,8 @@ class RunningTotals {
   MappedFile<Book> book_;
   std::map<std::string, Account*> index_;
   std::map<std::string, Pace> paces_;  // of some of those
-  std::optional<uint64_t> uses_at_copy_;
+  std::set<const Account*> uncopied_;
+  std::function<void()> changed_;
 };
 
 }  // namespace nearwire::agent

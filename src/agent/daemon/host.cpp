@@ -139,6 +139,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
                  handlers_.progressed();
                }}),
       meter_(rota_, broker_, local_, totals_, !settings_.metrics_listen.empty()) {
+  totals_.when_changed([this] { asio::post(loop_, [this] { store_.copy(totals_); }); });
   const auto tell_broker = [this](to_broker::Message message) {
     if (auto* const firewalls = std::get_if<to_broker::Firewalls>(&message))
       machines_.stays().add_timeouts(*firewalls);
@@ -266,13 +267,9 @@ json Host::flush(bool has_successor) {
   local_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
   count_bytes();
-  copy_totals();
+  store_.copy(totals_);
   reports_.await_idle(std::chrono::milliseconds(500));
   return store_.close(!has_successor);
-}
-
-void Host::copy_totals() {
-  if (auto copy = totals_.take_copy()) reports_.add(store_.saving_of(std::move(*copy)));
 }
 
 // The registry stores the rest.
@@ -328,7 +325,7 @@ void Host::report(std::function<std::string()> job, Server::Reply reply) {
 
 void Host::report_status(std::function<std::string(const json&)> form, Server::Reply reply) {
   count_bytes();
-  copy_totals();  // so that the next supervisor never shows less
+  store_.copy(totals_);  // so that the next supervisor never shows less
   const Policy& policy = broker_.parties.policy();
   const json own{{"host", settings_.name},
                  {"version", NEARWIRE_VERSION},

@@ -57,8 +57,6 @@ class Host {
   void look_after_containers() { containers_.look_after_heirs(); }
   void look_for_socket_maps() { local_.look_for_socket_maps(); }
   void count_bytes() { local_.count(); }
-  // Has the running totals stored, for the next supervisor.
-  void copy_totals();
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
   void close(bool has_successor, bool leaves_channels, std::function<void()> done);
   // Returns the records, as Store::close does.

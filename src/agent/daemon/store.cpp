@@ -330,14 +330,12 @@ void Store::repair() {
   if (*is_unpublished_ && disk_.await_idle({})) publish();
 }
 
-std::function<void()> Store::saving_of(std::string totals) const {
-  return [file = folder_ / kTotalsFileName, totals = std::move(totals)] {
-    try {
-      base::replace_file(file, {totals}, kPrivate);
-    } catch (const std::system_error& error) {
-      log::debug("state_not_saved", {{"error", error.what()}});
-    }
-  };
+void Store::copy(RunningTotals& totals) {
+  struct stat file {};
+  const bool is_new = fstat(totals_.get(), &file) != 0 || file.st_nlink == 0;
+  if (is_new)
+    totals_.reset(open((folder_ / kTotalsFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivate));
+  if (!totals.update_copy(totals_.get(), is_new)) totals_.reset();
 }
 
 json Store::close(bool is_last) {

@@ -14,6 +14,7 @@
 
 #include "agent/broker/records.hpp"
 #include "agent/common/errands.hpp"
+#include "agent/common/running_totals.hpp"
 #include "agent/daemon/lasting_grants.hpp"
 #include "agent/daemon/tether.hpp"
 
@@ -38,8 +39,8 @@ class Store {
   void when_stored(std::function<void()> done);
   // Tries again whatever has failed. Call it now and then.
   void repair();
-  // A job that stores the totals, for the next supervisor. Run such jobs in order.
-  [[nodiscard]] std::function<void()> saving_of(std::string totals) const;
+  // Stores what has changed in the totals, for the next supervisor.
+  void copy(RunningTotals& totals);
 
   // For a worker that ends. Returns the document, and has it written to the state folder if `is_last`.
   nlohmann::json close(bool is_last);
@@ -54,6 +55,7 @@ class Store {
   std::map<std::string, std::string> published_;
   std::filesystem::path folder_;
   base::Descriptor lock_;
+  base::Descriptor totals_;  // their copy, unless that lacks a change
   RecordTable records_;
   LastingGrants lasting_grants_{state_folder_};
   int64_t opened_;  // on the steady clock

@@ -30,7 +30,6 @@ constexpr int kTether = STDIN_FILENO;
 constexpr int kBeatsBetweenCounts = 2;
 // Each of these wakes another thread, which on a busy host costs far more than its work.
 constexpr int kBeatsBetweenChecks = 3;
-constexpr int kBeatsBetweenCopies = 10;
 constexpr int kBeatsBetweenTrims = 60;
 constexpr std::chrono::seconds kLongestEnd{1};
 constexpr std::string_view kForTraffic = "GET /traffic?ms=";
@@ -217,7 +216,6 @@ class Worker {
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
     if (beats_ % kBeatsBetweenChecks == 0) control_->check();
-    if (beats_ % kBeatsBetweenCopies == 0) host_.copy_totals();
     if (beats_ % kBeatsBetweenChecks == 0) host_.repair();
     heart_.expires_after(kHeartbeat);
     heart_.async_wait([this](std::error_code) { beat(); });

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: The byte totals lose up to 5 s of traffic if the agent's supervisor is killed.
-# Harm: operations
-# Rank: 17
-# Why: The copy of the totals is written every 5 s.
-# Tries: 30
+# Status: fixed
 """The supervisor is killed, three times. The totals lack the bytes that were counted since each last copy.
 
 Control: the worker is killed.
