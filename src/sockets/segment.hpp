@@ -60,6 +60,9 @@ class Injector {
   base::Descriptor socket_;
 };
 
+// The bytes in each segment that refills a socket, except the last. Crash detection knows them by that.
+inline constexpr uint32_t kLargestPayload = 60'000;
+
 // As Injector::send, for a segment that a socket of the calling thread's namespace is to take as its peer's.
 // `device` is the socket's SO_BINDTOIFINDEX.
 void deliver_from_peer(const Flow& flow, const Segment& segment, int device, std::string_view payload = {});

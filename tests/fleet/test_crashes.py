@@ -1,5 +1,7 @@
 """Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
 
+import contextlib
+import ctypes
 import fcntl
 import json
 import os
@@ -319,18 +321,36 @@ os.execvp("cat", ["cat"])
 """
 
 
-def heir_of_a_far_writer(lab):
+def heir_of_a_far_writer(lab, more=0):
     heir = lab.serve("vm0", PORT, PYTHON, "-c", HEIR, PORT, stdin=subprocess.PIPE)
-    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    program = SEND_UNREAD + f"connection.sendall(b' ' * {more}), input()" * bool(more)
+    writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     leave_unread(lab, heir, writer)
+    if more:
+        print(file=writer.stdin, flush=True)
     lab.migrate("vm1", "host1")
     time.sleep(1)
     return heir
 
 
-def test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab):
+@contextlib.contextmanager
+def socket_map():
+    """While the machine has one, a hand-back's bytes come in made-up segments."""
+    bpf, create, sockmap = 321, 0, 15
+    descriptor = ctypes.CDLL(None).syscall(bpf, create, (ctypes.c_uint32 * 4)(sockmap, 4, 4, 1), 16)
+    assert descriptor >= 0
+    yield
+    os.close(descriptor)
+
+
+def test_a_hand_back_in_several_segments_is_no_sign_of_life(make_lab):
+    with socket_map():
+        test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab, more=70_000)
+
+
+def test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab, more=0):
     lab = make_lab(2, 2)
-    heir = heir_of_a_far_writer(lab)
+    heir = heir_of_a_far_writer(lab, more)
     since = act(lab, "crash", "host1")
     time.sleep(max(0, since + 1.1 - time.time()))
     print(file=heir.stdin, flush=True)

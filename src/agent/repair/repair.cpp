@@ -19,7 +19,6 @@ namespace nearwire::sockets {
 namespace {
 
 constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
-constexpr uint32_t kLargestPayload = 60'000;     // of a made-up segment
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
 constexpr int kSegmentMilliseconds = 250;
@@ -250,14 +249,21 @@ class Builder {
     if (image_.fin_received && by_segments_) restore_fin();
   }
 
-  // A map can take the socket at any moment, and its program could give a `write` to the peer. But crash
-  // detection would take a second segment with bytes for a sign of the peer's life.
+  // A map can take the socket at any moment, and its program could give a `write` to the peer.
   [[nodiscard]] bool needs_segment(std::string_view bytes) const {
-    return with_bytes_ && !image_.urgent && !bytes.empty() && bytes.size() <= kLargestPayload &&
-           machine_may_have_socket_map();
+    return with_bytes_ && !image_.urgent && !bytes.empty() && machine_may_have_socket_map();
   }
 
   void receive(std::string_view bytes) {
+    for (size_t at = 0; at < bytes.size(); at += kLargestPayload) {
+      receive_piece(bytes.substr(at, kLargestPayload));
+      if (get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_data_segs_in != 1 + at / kLargestPayload)
+        throw SegmentTaken();
+    }
+    acknowledge_now();
+  }
+
+  void receive_piece(std::string_view bytes) {
     const uint32_t first = restore_windows();
     auto window = get_option<tcp_repair_window>(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW);
     window.rcv_wnd += kLargestPayload;
@@ -265,8 +271,6 @@ class Builder {
     inject(
         {.flags = Segment::kAck, .sequence = first, .acknowledged = image_.outgoing_start},
         [&] { return end_of(socket_, TCP_RECV_QUEUE) != first; }, bytes);
-    if (get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_data_segs_in != 1) throw SegmentTaken();
-    acknowledge_now();
   }
 
   void restore_fin() {

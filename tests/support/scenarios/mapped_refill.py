@@ -52,11 +52,11 @@ def held_hand_back(server):
     server.hear()
 
 
-def does_client_read_its_request(size):
+def does_client_read_its_request(size, flags=0):
     server, client = End("vm0"), End("vm1")
     connect(server, client)
     holders = Holder(server), Holder(client)
-    client("c.send(b'request')"), need_ring_bytes(server), client(f"c.send(bytes({size} - 7))")
+    client("c.send(b'request')"), need_ring_bytes(server), client(f"c.send(bytes({size} - 7), {flags})")
     foreign = ForeignMap("redirect")
     with held_hand_back(server):
         for holder in holders * (not CONTROL):

@@ -5,22 +5,26 @@
 #include "base/standstill.hpp"
 #include "sockets/detour.hpp"
 #include "sockets/diag.hpp"
+#include "sockets/segment.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 using sockets::Diag;
 
-// A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
+// A hand-back restarts a socket's counters and clocks, may give it made-up segments, and then probes its
 // peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
-// An urgent byte takes one more. A true peer that sent bytes in so few segments has acknowledged a SYN.
+// Made-up bytes take more. A true peer that sent bytes in so few segments has acknowledged a SYN.
 bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
   using enum sockets::State;
   if (socket.state == kSynSent || socket.state == kSynReceived) return false;
   const uint32_t for_fin = socket.state == kEstablished || socket.state == kFinWait1 ? 0 : 1;
   const bool has_no_syn = socket.info.tcpi_bytes_acked == (socket.state == kFinWait2 ? 1 : 0);
-  const uint32_t for_urgent = socket.info.tcpi_data_segs_in == 1 && has_no_syn ? 1 : 0;
-  return socket.info.tcpi_segs_in <= for_fin + for_urgent;
+  const uint64_t with_bytes = socket.info.tcpi_data_segs_in;
+  const uint64_t fewest =
+      (socket.info.tcpi_bytes_received + sockets::kLargestPayload - 1) / sockets::kLargestPayload;
+  const bool are_made_up = has_no_syn && with_bytes <= std::max<uint64_t>(fewest, 1);
+  return socket.info.tcpi_segs_in <= for_fin + (are_made_up ? with_bytes : 0);
 }
 
 // Each repeat of a SYN has taken at least 1 s.
