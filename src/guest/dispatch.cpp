@@ -514,7 +514,8 @@ void pay_wakes(Thread& thread) {
 }
 
 long after_direct_transfer(const Call& call, long result) {
-  if (result < 0) return after_direct_error(call, result);
+  if (result < 0)
+    return front::this_thread().note.has_lost_number == 1 ? result : after_direct_error(call, result);
   add_tcp_bytes(result);
   return result;
 }
@@ -526,6 +527,7 @@ long after_direct_end(const Call& call) {
       !(socket->taking_steps.load() != 0 || socket->error.load() != 0 || socket->has(Fact::kHadEarlyCall) ||
         socket->holders.may_be_shared() || may_have_been_dumped.load()))
     return 0;
+  if (front::this_thread().note.has_lost_number == 1) return 0;
   const long result = on_socket<judge_direct_end>(call);
   return result == kPass ? 0 : result;
 }

@@ -179,10 +179,7 @@ long copy_descriptor(const Call& call) {
   LateClose replaced;
   const Locked locked(process_lock);
   if (replaces) await_end_of_loans(onto);
-  if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) {
-    hand_back_for_vfork_children(onto);
-    if (may_hold_up_others(onto) && socket_at(onto)->descriptor_count == 1) replaced.keep(onto);
-  }
+  if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) hand_back_for_vfork_children(onto);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces &&
       (from == onto || (call.number == SYS_dup3 && (static_cast<int>(call.arg[2]) & ~O_CLOEXEC) != 0) ||
@@ -195,6 +192,8 @@ long copy_descriptor(const Call& call) {
     return -EBUSY;
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
+  // Not before the call is sure, since the copy's close takes the process's marks off the socket.
+  if (replaces && may_hold_up_others(onto) && socket_at(onto)->descriptor_count == 1) replaced.keep(onto);
   Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
   const OnExit closed([onto] { end_closing(onto); });
   const ProgramTakesNumber taking;

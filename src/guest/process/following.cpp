@@ -142,6 +142,8 @@ void unfollow(int descriptor, bool is_open, File* stand_in) {
   if (file == nullptr || file == &closing_file || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);
   set_file_at(descriptor, stand_in);
+  if (file->kind == Kind::kSocket && *channel::single_threaded == 0)
+    take_number_from_direct_calls(descriptor);
   // The kernel keeps a socket open for a call under way, but the close takes this process's mark off it. A
   // relative must not conclude that it is the only holder.
   Holders* const family = is_open ? holders_with_relatives(*file) : nullptr;

@@ -263,9 +263,11 @@ long connect_socket(const Call& call) {
   const long result = confirm_connection(socket_at(call.arg[0]), front::block(call));
   if (result == -ECONNABORTED) return after_direct_error(call, result);
   if (result != 0 && result != -EINPROGRESS) return result;
-  if (Socket* socket = socket_at(call.arg[0]))
+  if (Socket* socket = socket_at(call.arg[0])) {
+    forget_earlier_failure(*socket);
     note_destination(*socket, &address,
                      address.sin6_family == AF_INET ? offsetof(sockaddr_in, sin_zero) : size);
+  }
   offer_if_eager(call.arg[0]);
   return result;
 }

@@ -97,6 +97,11 @@ TcpState tcp_state(int descriptor) {
   return static_cast<TcpState>(state);
 }
 
+void forget_earlier_failure(Socket& socket) {
+  if (socket.has(Fact::kHasFailed) && tcp_state(socket.descriptor) < TcpState::kFinWait1)
+    socket.forget(Fact::kHasFailed);
+}
+
 std::optional<KernelQueue> look_at_queue(int descriptor, unsigned long request, __u64 tcp_info::*counter) {
   KernelQueue queue{};
   if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info)) return std::nullopt;
@@ -180,6 +185,7 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.in.is_run_proved.store(false);
   socket.out.tcp.forget();
   socket.kernel_news = {};
+  forget_earlier_failure(socket);
   forget_doubt(socket);  // the peer offers only once it has read its last ring
   load_read_options(socket);
   load_send_timeout(socket);

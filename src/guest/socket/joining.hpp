@@ -23,6 +23,9 @@ inline bool peers_stream_has_ended(TcpState state) {
   return state > TcpState::kFinWait2;
 }
 
+// A socket that is connecting or established has not failed, whatever became of its earlier tries.
+void forget_earlier_failure(Socket& socket);
+
 // One of the kernel's queues, and its counters at the same moment.
 struct KernelQueue {
   tcp_info info;

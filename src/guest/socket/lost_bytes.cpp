@@ -64,6 +64,11 @@ bool is_followed_on_tcp(const Socket& socket, int descriptor) {
          !is_being_rebuilt(descriptor) && stamp_on(descriptor) == stamp;
 }
 
+// POLLERR alone may stand for a message in the error queue.
+bool has_fatal_error(int descriptor) {
+  return (poll_now(descriptor, 0) & POLLERR) != 0 && tcp_state(descriptor) == TcpState::kClosed;
+}
+
 // After a FIN the kernel answers reads with 0, ahead of any error that came later. This option shows the FIN,
 // and leaves the error alone. It cannot tell with a page or more unread, and the answer is then yes.
 bool fin_hides_errors(int descriptor) {
@@ -346,7 +351,7 @@ void report_loss(Socket& socket, int descriptor) {
     return;
   }
   socket.barrier = wire::Reason::kClosing;
-  const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
+  const bool has_error = has_fatal_error(descriptor);
   if (has_error && was_ever_rebuilt(descriptor)) return;  // a child that was idle has handed it back
   if (has_error ? !fin_hides_errors(descriptor) : was_reset_for_all_holders(socket, descriptor)) return;
   note_reset(socket, descriptor);
@@ -364,8 +369,7 @@ bool report_parents_loss(Socket& socket) {
   if ((header & (Header::kSealed | Header::died(1 - socket.side))) == Header::kSealed) return false;
   const InBothTurns turns(socket);
   const KeptIntact intact(descriptor);
-  if (!looks_ended(descriptor) || ((poll_now(descriptor, 0) & POLLERR) != 0 && fin_hides_errors(descriptor)))
-    return false;
+  if (!looks_ended(descriptor) || (has_fatal_error(descriptor) && fin_hides_errors(descriptor))) return false;
   report_loss(socket, descriptor);
   return true;
 }

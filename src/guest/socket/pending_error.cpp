@@ -50,6 +50,15 @@ bool was_reset_before_dump(const Socket& socket) {
          cookie != socket.holders.cookie();
 }
 
+// Its messages give POLLERR too.
+bool uses_error_queue(int descriptor) {
+  const auto is_on = [=](int option) {
+    int value = 0;
+    return get_option(descriptor, SOL_SOCKET, option, value) && value != 0;
+  };
+  return is_on(SO_ZEROCOPY) || is_on(SO_TIMESTAMPING);
+}
+
 }  // namespace
 
 void note_error_before_dump(Socket& socket) {
@@ -87,6 +96,7 @@ bool leave_stand_in_beside_readers(const Socket& socket) {
   if (taken_error(socket) == 0 || queued_bytes(socket.descriptor, FIONREAD) == 0 ||
       !(find_mark(socket.descriptor, wire::kHolderMark) || has_stand_in()))
     return false;
+  if (has_stand_in() && uses_error_queue(socket.descriptor)) return false;
   if (!has_stand_in()) leave_stand_in_error(socket);
   return has_stand_in();
 }

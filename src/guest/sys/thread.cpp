@@ -85,6 +85,20 @@ bool sync_notes() {
   return *channel::single_threaded != 0 || sync() || (prepare_to_sync_notes() && sync());
 }
 
+void take_number_from_direct_calls(int descriptor) {
+  const Thread* caller = &front::this_thread();
+  for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
+    if (thread == caller || thread->note.descriptor != descriptor) continue;
+    // The whole note changes at once, or the mark could fall on the thread's next call.
+    constexpr int kShift = 8 * offsetof(Note, has_lost_number);
+    auto* whole = reinterpret_cast<uint64_t*>(&thread->note);
+    uint64_t seen = __atomic_load_n(whole, __ATOMIC_SEQ_CST);
+    const uint64_t marked = (seen & ~(uint64_t{0xff} << kShift)) | uint64_t{1} << kShift;
+    if (static_cast<int32_t>(seen) == descriptor)
+      __atomic_compare_exchange_n(whole, &seen, marked, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+  }
+}
+
 bool is_noted(int descriptor, Use use) {
   const Thread* caller = &front::this_thread();
   for (const Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {

@@ -33,7 +33,7 @@ struct FaultSignals {
 enum class Use : uint8_t { kReads = 1, kWrites = 2, kWaits = 4, kAny = 7 };
 
 // The call that a thread is making. The program's signal handlers do not run while it has one.
-struct Note {
+struct alignas(8) Note {
   static constexpr int32_t kNone = -1;          // the thread is in the program
   static constexpr int32_t kNoDescriptor = -2;  // it is in the guest, on the slow path
 
@@ -41,6 +41,8 @@ struct Note {
   volatile Use use;  // written before `descriptor`
   volatile uint8_t
       is_in_entry;  // 0 once the call has come to C++. Until then it may sleep on the direct path
+  // 1 once another thread has closed `descriptor` under such a call. The call's end overwrites it.
+  volatile uint8_t has_lost_number;
 };
 
 // The rest of what signals.cpp keeps for a thread.
@@ -161,5 +163,8 @@ bool sync_notes();
 
 // Whether another thread is in a direct or short call that uses `descriptor` in such a way.
 bool is_noted(int descriptor, Use use = Use::kAny);
+
+// A direct call that returns after its descriptor is closed must leave that number's next socket alone.
+void take_number_from_direct_calls(int descriptor);
 
 }  // namespace nearwire::guest

@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# Status: fixed
+"""A client has a reader thread. It closes its socket and connects anew to the same server, which gives the same descriptor
+number. The server is then killed with bytes of the new connection unread. On TCP the old thread reads an end of file, and
+the new connection gives ECONNRESET. Here they are swapped, so the lost bytes end in a clean end of file.
+
+after_direct_end looks the number up after the call, and judge_early_read takes the new socket's error for the old call.
+
+`control` connects before it closes, and so gets another number.
+"""
+import time
+from rig.pair import CONTROL, End, connect, run, warm
+
+
+def main():
+    client, server = End("vm0"), End("vm1")
+    connect(client, server, rounds=0)
+    client("c.send(b'request')")
+    server("first = c\nc.recv(7)")
+    client("first = c; reader = background(lambda: first.recv(1)); time.sleep(.3)\n0")
+    if not CONTROL:
+        client("first.close()")
+    connect(client, server, rounds=0)
+    client("first.close()")
+    warm(client, server, 1000)
+    client("c.send(bytes(1000))")
+    server.kill()
+    time.sleep(0.5)
+    print("the old and the new read gave", results := (client("reader()"), client("c.recv(1)")))
+    return results != ("EOF", "ECONNRESET")
+
+
+run(main)
