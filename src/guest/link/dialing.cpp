@@ -82,11 +82,11 @@ bool is_roots(int socket) {
   return get_option(socket, SOL_SOCKET, SO_PEERCRED, peer) && peer.uid == 0;
 }
 
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {
-  const int descriptors[] = {first, second};
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second, int third) {
+  const int descriptors[] = {first, second, third};
   iovec body{const_cast<void*>(message), size};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptors)] = {};
-  const size_t bytes = second < 0 ? sizeof first : sizeof descriptors;
+  const size_t bytes = sizeof first * (second < 0 ? 1 : third < 0 ? 2 : 3);
   const msghdr header{nullptr, 0, &body, 1, control, CMSG_SPACE(bytes), 0};
   cmsghdr& rights = *CMSG_FIRSTHDR(&header);
   rights.cmsg_len = CMSG_LEN(bytes);

@@ -23,6 +23,7 @@ long dial_agent(int flags);
 Identity identify(int socket);
 bool is_roots(int socket);
 
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1);
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1,
+                           int third = -1);
 
 }  // namespace nearwire::guest

@@ -21,6 +21,7 @@ struct ParcelHeader {
   sockaddr_in6 own_name{};
   uint64_t doubt = 0;
   uint64_t answer_at = 0;
+  uint64_t side = 0;  // for a proof pipe. Release 0.4.0 has neither
 };
 
 size_t size_of(int file) {
@@ -68,7 +69,8 @@ int make_parcel(Socket& socket) {
       .keeps_own_name = socket.has(Fact::kKeepsOwnName),
       .own_name = socket.own_name,
       .doubt = socket.doubt.load(),
-      .answer_at = socket.answer_at};
+      .answer_at = socket.answer_at,
+      .side = socket.side};
   if (write_parcel(file, header, saved != nullptr ? saved->front() : nullptr,
                    saved != nullptr ? saved->unread() : 0))
     return file;
@@ -76,9 +78,10 @@ int make_parcel(Socket& socket) {
   return -1;
 }
 
-bool open_parcel(Socket& socket, int parcel) {
+bool open_parcel(Socket& socket, int parcel, int proof_pipe) {
+  constexpr long kLeastHeader = offsetof(ParcelHeader, side);
   ParcelHeader header;
-  if (sys(SYS_pread64, parcel, &header, sizeof header, 0) != sizeof header || header.size < sizeof header)
+  if (sys(SYS_pread64, parcel, &header, sizeof header, 0) < kLeastHeader || header.size < kLeastHeader)
     return false;
   socket.answer_at = header.answer_at;
   socket.doubt.store(header.doubt);
@@ -90,6 +93,11 @@ bool open_parcel(Socket& socket, int parcel) {
   if (header.error != 0) hold_error(socket, header.error);
   if (!load_saved_bytes(socket, parcel, header.size, nullptr)) return false;
   const Locked locked(process_lock);
+  // The pipe would take the new cookie of a restored socket for proof.
+  if (proof_pipe >= 0 && header.cookie == socket.holders.cookie()) {
+    socket.side = header.side % 2;
+    socket.proof_pipe = private_copy(proof_pipe);
+  }
   if (header.barrier != wire::Reason::kNone) bar_from_rings(socket, header.barrier);
   refresh_path(socket);
   return true;

@@ -16,7 +16,7 @@ namespace nearwire::guest {
 int make_parcel(Socket& socket);
 // For a socket that the guest has just begun to follow. False if there is no memory, and the caller must
 // then keep the program from the socket.
-[[nodiscard]] bool open_parcel(Socket& socket, int parcel);
+[[nodiscard]] bool open_parcel(Socket& socket, int parcel, int proof_pipe);
 
 // The same for a file that holds only unread bytes, which no holder may have saved yet.
 [[nodiscard]] bool take_unread_from(Socket& socket, int file, const HeldOptions& programs);

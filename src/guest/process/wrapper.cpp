@@ -11,6 +11,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/ring_proof.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
@@ -20,6 +21,7 @@ namespace {
 struct Content {
   int socket = -1;
   int parcel = -1;
+  int proof_pipe = -1;
 };
 
 // The message is only peeked at, because the program's own call may have been a peek.
@@ -36,7 +38,12 @@ Content look_inside(int wrapper) {
                      std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
   }
   return {static_cast<int>(taking.move_aside(content.socket)),
-          static_cast<int>(taking.move_aside(content.parcel))};
+          static_cast<int>(taking.move_aside(content.parcel)),
+          static_cast<int>(taking.move_aside(content.proof_pipe))};
+}
+
+void close_all_but_socket(const Content& content) {
+  for (const int each : {content.parcel, content.proof_pipe}) sys(SYS_close, each);
 }
 
 bool make_pair(int (&ends)[2]) {
@@ -44,6 +51,14 @@ bool make_pair(int (&ends)[2]) {
   if (sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return false;
   for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
   return true;
+}
+
+bool fill(int end, Socket& socket, int parcel) {
+  const Locked locked(process_lock);
+  const int proof_pipe = proof_pipe_for_heir(socket);
+  const bool is_sent = send_with_descriptors(end, "", 0, socket.descriptor, parcel, proof_pipe);
+  sys(SYS_close, proof_pipe);
+  return is_sent;
 }
 
 // No slot is taken during an exec, so this process may come back to rings once it is alone again. But the
@@ -77,8 +92,7 @@ bool HandOver::make_whole(Socket& socket, Heir heir) {
 int wrap(Socket& socket) {
   int ends[2] = {-1, -1};
   const int parcel = make_parcel(socket);
-  const bool is_whole = parcel >= 0 && make_pair(ends) &&
-                        send_with_descriptors(ends[0], "", 0, socket.descriptor, parcel) &&
+  const bool is_whole = parcel >= 0 && make_pair(ends) && fill(ends[0], socket, parcel) &&
                         sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
                         set_lasting_mark(ends[1], wire::kWrapperMark);
   for (const int unneeded : {ends[0], parcel, is_whole ? -1 : ends[1]}) sys(SYS_close, unneeded);
@@ -107,17 +121,17 @@ void unwrap(int descriptor, bool closes_on_exec) {
   }
   if (!is_known) {
     Socket* socket = content.parcel >= 0 ? adopt_socket(descriptor) : nullptr;
-    if (socket == nullptr || !open_parcel(*socket, content.parcel)) {
+    if (socket == nullptr || !open_parcel(*socket, content.parcel, content.proof_pipe)) {
       forget_descriptor(descriptor);
       spoil(descriptor);
     }
   }
-  sys(SYS_close, content.parcel);
+  close_all_but_socket(content);
 }
 
 int socket_in(int wrapper) {
   const Content content = look_inside(wrapper);
-  sys(SYS_close, content.parcel);
+  close_all_but_socket(content);
   return content.socket;
 }
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While the agent is away, a program that inherits a socket which was shut down for writing on unread bytes reads a clean close as a reset.
-# Harm: reset
-# Rank: 87
-# Why: A wrapper carries no way to learn that the peer has read the bytes.
+# Status: fixed
 """With the agent frozen, a writer that has shut down passes its socket on. The next holder reads the peer's clean close
 as a reset, if the peer was slow to read and sends nothing.
 
