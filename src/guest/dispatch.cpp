@@ -51,11 +51,11 @@ using wire::Reason;
 using Handler = long (*)(const Call&);
 
 // For a call that acts on sockets or epoll sets.
-template <Handler handle>
+template <Handler handle, bool kNoticesGoFirst = true>
 long attentively(const Call& call) {
   Thread& thread = front::this_thread();
   thread.wait_mask = nullptr;
-  handle_agent_notices();
+  if (kNoticesGoFirst || *channel::single_threaded != 0) handle_agent_notices();
   const CatchingFaults catching(thread);
   const long result = handle(call);
   // The call may have posted news. But whatever made it pass must still hold when the program makes it.
@@ -81,6 +81,8 @@ long with_socket(const Call& call) {
       const Locked locked(process_lock);
       release_if_call_is_over(socket);
     });
+    // Only now, since this may sleep, and another thread may then close the descriptor.
+    if (*channel::single_threaded == 0) handle_agent_notices();
     for (Call own = call;;) {
       const long result = handle(socket, own);
       // No later call would report an error that one of this call's steps has taken.
@@ -96,7 +98,7 @@ long with_socket(const Call& call) {
 // For a call on the socket that is this argument.
 template <long (*handle)(Socket&, const Call&), int kArgument = 0>
 long on_socket(const Call& call) {
-  return attentively<with_socket<handle, kArgument>>(call);
+  return attentively<with_socket<handle, kArgument>, false>(call);
 }
 
 template <long (*if_socket)(Socket&, const Call&), Handler otherwise>
