@@ -11,4 +11,7 @@ This bug is open.
 **Why it stays.** Calls on files that the guest does not follow leave no note, so there is no telling that none is under way. Noting them would cost every `read` of every
 file. Failing the `dup2` would keep the connection, but a program that does not check it would go on with the wrong file.
 
+**An attempt.** Without the hand-back the script passes, but nothing then stops such a read. We also weighed asking `/proc` whether every other thread sleeps in an unrelated call.
+That cannot see a read which will restart after a signal's handler. Both trade an error for bytes out of order, so we kept neither. That harm is reasoned, and was not shown.
+
 **Test.** `tests/bugs/descriptors/dup2_among_threads_resets_without_agent.py`, which is expected to fail.

@@ -12,4 +12,6 @@ connection is reset.
 **Why it stays.** Nothing tells a helper that ignores both from a successor that takes over the event loop. That one would wait for ever for a request
 that its client has sent. An error is the safer answer. `SOCK_CLOEXEC` or `EPOLL_CLOEXEC` avoids it.
 
+**An attempt.** Leaving out the reset, as for [a child's new registration](childs_new_registration_resets_with_agent_away.md), did not help: the connection was still reset.
+
 **Test.** `tests/bugs/epoll/heir_of_set_and_socket_resets_without_agent.py`, which is expected to fail.
