@@ -55,12 +55,14 @@ Our first rule spared only the first thread's executable stack, and an existing 
 
 ## What remains
 
-[The backstop](backstop.md) covers these where it is attached, and there PyPy has rings too.
+[The backstop](backstop.md) covers these where it is attached.
 
 - A program that writes a `syscall` into a generator's memory or an executable stack. Nothing sees a store, short of the first two options above.
 - [A call that is written into code through `/proc`](bugs/call_outside_the_searched_code_skips_ring_bytes.md).
 
 ## .NET
+
+It had rings for a while, in the following way, and [lost them again](bugs/pypys_own_call_skips_ring_bytes.md).
 
 It maps its code twice, once to write and once to run. Only the second view is executable, and libcoreclr asks for that itself, so the rule above needed only its name. It may do so before its
 first thread, so loading it pulls the trigger.

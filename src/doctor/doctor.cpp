@@ -125,7 +125,7 @@ std::string check_bpf(const std::vector<std::filesystem::path>& folders) {
 std::string check_backstop() {
   if (!backstop::is_attached()) {
     base::fail(
-        "not attached, so a call that goes round Nearwire can skip bytes, and PyPy and the like stay on TCP");
+        "not attached, so a call that goes round Nearwire can skip bytes, and Ruby with YJIT stays on TCP");
   }
   if (const uint64_t missed = geteuid() == 0 ? backstop::status().at("calls_missed").get<uint64_t>() : 0)
     base::fail("attached, but the kernel has skipped it in {} calls", missed);

@@ -19,7 +19,8 @@ def build(release, source, folder):
     [compiler] = root.glob("sdk/*/Roslyn/bincore/csc.dll")
     libraries = root.glob("packs/Microsoft.*.App.Ref/*/ref/*/*.dll")
     references = [f"-reference:{library}" for library in libraries]
-    command = [root / "dotnet", compiler, "-nologo", "-optimize", f"-out:{program}", *references, source]
+    flags = ["-nologo", "-optimize", "-unsafe", f"-out:{program}"]
+    command = [root / "dotnet", compiler, *flags, *references, source]
     subprocess.run(command, env=SETTINGS, check=True)
     options = {"framework": {"name": "Microsoft.AspNetCore.App", "version": f"{release}.0.0"}}
     program.with_suffix(".runtimeconfig.json").write_text(json.dumps({"runtimeOptions": options}))

@@ -46,13 +46,13 @@ bool makes_tcp_socket(const long* arguments) {
          (static_cast<int>(arguments[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
 }
 
-// A library that binds deeply calls libc's own definitions, and so pulls no trigger. The JVM, .NET and PHP's
+// A library that binds deeply calls libc's own definitions, and so pulls no trigger. The JVM and PHP's
 // compiler may map their code before they pull one, and it is known for theirs only if that is seen. A JVM
 // first loads libjimage or libjava, however it was loaded itself.
 bool loads_unseen_code(const long* arguments) {
   const std::string_view path = arguments[0] != 0 ? guest::pointer<const char>(arguments[0]) : "";
   return (arguments[1] & RTLD_DEEPBIND) != 0 || path.ends_with("/libjimage.so") ||
-         path.ends_with("/libjava.so") || path.ends_with("opcache.so") || path.ends_with("/libcoreclr.so");
+         path.ends_with("/libjava.so") || path.ends_with("opcache.so");
 }
 
 // The parent's guest may have stretched the table of descriptors, and the kernel would read past the sets.

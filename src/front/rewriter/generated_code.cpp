@@ -20,8 +20,8 @@ constexpr size_t kMostSearched = 4UL << 20;
 volatile bool is_settled;
 volatile bool is_unsafe;
 
-// The kernel's hook turns back only reads and writes, so it excuses no code of an unknown program's.
-Coverage coverage_of_unsearchable() {
+// The kernel's hook does not turn back every call, so it excuses no code of an unknown program's.
+Coverage coverage_of_large() {
   if (!has_hidden_generator() || !guest::rely_on_backstop()) return Coverage::kPart;
   guest::expect_unseen_calls();
   return Coverage::kAll;
@@ -94,12 +94,12 @@ JudgingMapping::~JudgingMapping() {
 }
 
 void meet_unsearchable_code() {
-  if (!is_settled && !this_thread().maps_for_generator) settle(coverage_of_unsearchable());
+  if (!is_settled && !this_thread().maps_for_generator) settle(Coverage::kPart);
 }
 
 void meet_generated_code(Code code) {
   if (is_settled || this_thread().maps_for_generator) return;
-  settle(is_searchable(code) ? coverage_if_unchanged(code) : coverage_of_unsearchable());
+  settle(is_searchable(code) ? coverage_if_unchanged(code) : Coverage::kPart);
 }
 
 void EarlierCode::add(const MapsLine& line) {
@@ -108,6 +108,10 @@ void EarlierCode::add(const MapsLine& line) {
       line.is_shared ||
       (!line.path.empty() && !ElfFile(OpenFile(line.path.data()).descriptor()).has_our_format());
   is_writable_ |= is_writable;
+  if (!may_change && !is_writable && line.pages().size() > kMostSearched) {
+    is_large_ = true;
+    return;
+  }
   const bool is_searched = !may_change && (line.protection & PROT_READ) != 0 && is_searchable(line.pages());
   if (is_searched) found_ = std::max(found_, coverage_if_unchanged(line.pages()));
   is_unsearchable_ |= !is_searched || (is_writable && !is_generators_heap(line.pages()));
@@ -115,8 +119,9 @@ void EarlierCode::add(const MapsLine& line) {
 
 Coverage EarlierCode::coverage() const {
   const bool is_unknown = is_unsearchable_ || (is_writable_ && !has_generator());
-  const Coverage coverage = std::max(
-      is_unknown && found_ == Coverage::kAll ? coverage_of_unsearchable() : found_, coverage_of_borrowed());
+  Coverage coverage =
+      std::max({is_unknown ? Coverage::kPart : Coverage::kAll, found_, coverage_of_borrowed()});
+  if (is_large_ && coverage == Coverage::kAll) coverage = coverage_of_large();
   if (is_writable_) guest::expect_unseen_calls();
   if (coverage != Coverage::kAll) is_unsafe = true;
   return coverage;

@@ -2,7 +2,7 @@
 //
 // Memory is searched as it becomes executable. Memory that can be written while it is executable could gain a
 // `syscall` at any time, so it is allowed only to the generators of generators.hpp, when they ask for it
-// themselves. Under the kernel's hook it is also allowed to a process that has a hidden generator.
+// themselves.
 #pragma once
 
 #include "front/common/maps_line.hpp"
@@ -46,6 +46,7 @@ class EarlierCode {
   Coverage found_ = Coverage::kAll;
   bool is_writable_ = false;
   bool is_unsearchable_ = false;
+  bool is_large_ = false;  // some is unsearchable only for its size, as YJIT's is
 };
 
 }  // namespace nearwire::front

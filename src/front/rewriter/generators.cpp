@@ -22,16 +22,13 @@ constexpr KnownSymbol kKnownSymbols[] = {
     {"zend_jit_status", kIsGenerator},     // PHP's compiler
     {"zend_execute_ex", kIsGenerator},     // PHP, which may have a PCRE of its own
     {"ruby_run_node", kIsGenerator},       // YJIT
-    {"coreclr_initialize", kIsGenerator},  // .NET
     {"luaJIT_setmode", kIsGenerator},
     {"pcre2_jit_compile", kIsGenerator},
     {"pcre_jit_exec", kIsGenerator},
     {"ffi_closure_alloc", kIsGenerator},
     {"Java_com_sun_jna_Native_registerMethod", kIsGenerator},  // JNA, which may have a libffi of its own
-    {"pypy_main_startup", kHasHiddenGenerator},
-    {"ruby_run_node", kHasHiddenGenerator},      // YJIT may map its memory before the first trigger
-    {"DotNetRuntimeInfo", kHasHiddenGenerator},  // a single-file .NET program
-    {"mmap64", kWrapsMapping},                   // libc, a sanitizer or an allocator
+    {"ruby_run_node", kHasHiddenGenerator},  // YJIT may map its memory before the first trigger
+    {"mmap64", kWrapsMapping},               // libc, a sanitizer or an allocator
 };
 
 struct KnownCode {

@@ -12,7 +12,7 @@ uint32_t generator_traits_of(const FileImage& file);
 // For each file's code, as it is loaded.
 void note_generator(uint32_t traits, Code code);
 bool has_generator();
-// Whether it runs on such a generator whose memory cannot be told from the program's own.
+// Whether it runs on such a generator that may have mapped its memory before the first trigger.
 bool has_hidden_generator();
 // Whether some file takes executable memory from libffi and has it write no closure there.
 bool borrows_code_memory();

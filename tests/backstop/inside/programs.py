@@ -2,18 +2,8 @@
 
 import os
 
-ROUNDS = 3000
-PYPY = f"""import socket, sys
-s = socket.create_connection((sys.argv[1], 7000))
-print(sum(s.send(b"e") and s.recv(1) == b"e" for _ in range({ROUNDS})))"""
 NGINX = """daemon off; pid {0}/pid; error_log stderr; events {{}}
 http {{ access_log off; sendfile on; server {{ listen 80; root {0}; }} }}"""
-
-
-def test_pypy_has_rings(lab, caught):
-    with lab.on_rings(share=0.5, at_least=ROUNDS):
-        assert int(lab.run("vm1", "pypy3", "-c", PYPY, lab.addr("vm0"), timeout=300).stdout) == ROUNDS
-    assert not caught()
 
 
 def test_redis_forks_and_migrates(lab, caught, folder):
