@@ -78,6 +78,7 @@ the hook. Each of the guest's own system calls has one more `nop`. The maps take
 **Code that cannot be searched** no longer keeps PyPy, Ruby with YJIT or a single-file .NET program on TCP where the hook is attached. Their sockets get rings only with a guard.
 We first excused every program. That was wrong: the hook sees no `execve`, `splice`, `dup` or `poll`, so [programs that TCP had kept right lost bytes](bugs/generated_exec_or_splice_skips_ring_bytes.md).
 Ruby and .NET are [known generators](generated-code.md), and a model read the table of instructions in PyPy's `rx86.py`, which has no `syscall`. But their memory cannot be told from the program's own, so the whole process is excused, by a symbol that the runtime exports. If such a program writes a `syscall` of its own, only its reads and writes are caught.
+That [lost bytes too](bugs/pypys_own_call_skips_ring_bytes.md), so only YJIT's own memory is excused now.
 The lists of [generators](generated-code.md) stay, or the JVM and Node would lose their rings wherever a kernel refuses the hook.
 
 **A file's count of references** shows that [an epoll set has no heir](bugs/epoll_set_stays_on_tcp_after_system.md).
@@ -146,7 +147,7 @@ Beside sockets on rings, ordinary calls drew no signal, by the kernel's trace: `
 
 ## What remains
 
-- An unseen `close` is missed if its thread has blocked both signals by an unseen call too. So is a close of a socket whose locks a security module refuses.
+- In a process with [no generator](bugs/close_behind_unseen_mask_is_missed.md), an unseen `close` is missed if its thread has blocked both signals by an unseen call too. So is a close of a socket whose locks a security module refuses.
   Another thread can still use a number between its unseen close and the handler, if it has also opened it unseen.
 - An unseen `poll` misses ring bytes. It takes none, so the read that follows is still right.
 - A socket that was on rings before the hook came has no guard until the agent is reloaded or restarted.

@@ -12,8 +12,8 @@ No ordinary way to close a descriptor is unseen: see [the attempts](../breaking-
 | `write` | 1,923, 50, 60 | 331, 331, 380 | 5,600 to 7,700 |
 | `read` | 50, 50, 60 | 371, 400, 441 | 670 to 800 |
 
-We did not look into the 1,923. The product makes that comparison only in a process that has a generator's code, such as the JVM or Node, and only
-for a socket that the backstop does not guard. Such a socket's upkeep is always due, so other processes' calls have no further instruction.
+We did not look into the 1,923. The product makes that comparison only in a process that has a generator's code, such as the JVM or Node,
+[with the backstop or without](close_behind_unseen_mask_is_missed.md). Such a socket's upkeep is always due, so other processes' calls have no further instruction.
 A comparison every 4 ms would not do, since a program writes at once.
 
 **Test.** `tests/bugs/descriptors/unseen_dup2_is_noticed_late.py`

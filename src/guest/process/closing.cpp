@@ -173,6 +173,7 @@ long copy_descriptor(const Call& call) {
     if (!replaces) note_new_number(result);
     return result;
   }
+  if (replaces) follow_unseen_copies(onto);
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
   if (replaces && from != onto) OtherFile::give_back_number(onto);
@@ -215,6 +216,7 @@ long duplicate(const Call& call) {
 
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
+  follow_unseen_copies(descriptor);
   hand_back_for_next_program(descriptor);
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;

@@ -6,6 +6,7 @@
 #include "guest/process/identity.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/socket/guard.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/upkeep.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
@@ -64,11 +65,26 @@ void forget_if_closed(long descriptor) {
 
 // A short call's upkeep sets the news if the cookie has changed.
 bool forget_if_closed_lately(Socket& socket, long descriptor) {
-  note_mask(front::this_thread());
   const bool is_due = socket.is(State::kRing)
                           ? socket.kernel_news.is_set() || is_upkeep_due(socket, ticks_now())
                           : !is_kernels_alone(socket);
   return is_due && forget_if_closed(socket, static_cast<int>(descriptor));
+}
+
+// The search is short, or a server that drops all its clients would pay for each with all the others.
+void follow_unseen_copies(int descriptor) {
+  constexpr int kMostAsked = 1024;
+  const Socket* socket = may_call_unseen ? socket_at(descriptor) : nullptr;
+  if (socket == nullptr || in_vfork_child(front::this_thread())) return;
+  if (const Locked locked(process_lock);
+      socket->descriptor_count != 1 || (socket->saved.load() == nullptr && !has_unread_in_ring(*socket)))
+    return;
+  const uint64_t cookie = cookie_of(descriptor);
+  for (int other = 0, asked = 0; cookie != 0 && asked < kMostAsked; ++other) {
+    if (file_at(other) != nullptr) continue;
+    ++asked;
+    if (cookie_of(other) == cookie) adopt_duplicate(other);
+  }
 }
 
 void follow_unseen_changes(Thread& thread) {

@@ -10,7 +10,6 @@ namespace nearwire::guest {
 namespace {
 
 Atomic<bool> is_relied_on;
-Atomic<bool> has_deaf_thread;
 
 bool needs_guard(State state) {
   return state >= State::kRing;
@@ -89,22 +88,11 @@ void expect_unseen_calls() {
     may_call_unseen = true, make_all_upkeep_due();
 }
 
-void note_mask(const Thread& thread) {
-  constexpr uint64_t kBoth = signal_bit(SIGBUS) | signal_bit(BACKSTOP_QUIET_SIGNAL);
-  if (may_call_unseen && (thread.faults.programs_mask & kBoth) == kBoth && !has_deaf_thread.exchange(true))
-    make_all_upkeep_due();
-}
-
-bool may_be_closed_unseen(const Socket& socket) {
-  return may_call_unseen && (!socket.is_surely_guarded || has_deaf_thread.load());
-}
-
 // A restore changes the cookie too, but only of a socket whose rings have ended. A close that is seen changes
 // the table first.
 bool is_surely_closed_unseen(const Socket& socket) {
   const int descriptor = socket.descriptor;
-  if (!may_be_closed_unseen(socket) || front::this_thread().in_vfork ||
-      process_barrier() != wire::Reason::kNone)
+  if (!may_call_unseen || front::this_thread().in_vfork || process_barrier() != wire::Reason::kNone)
     return false;
   uint64_t cookie = 0;
   socklen_t size = sizeof cookie;

@@ -16,14 +16,12 @@ void ask_again_for_guard(Socket& socket);
 // lock held.
 bool rely_on_backstop();
 
-// The process has a generator's code, in which no search would find a `syscall`. Where the hook cannot tell
-// of a close, each use of a ring then asks the kernel whether its descriptor still names the socket.
+// The process has a generator's code, in which no search would find a `syscall`. The hook cannot tell of a
+// close while its signals are blocked, so each use of a ring then asks the kernel whether its descriptor
+// still names the socket.
 [[gnu::visibility("hidden")]] inline bool may_call_unseen = false;
 // Sets that. With no lock held.
 void expect_unseen_calls();
-// Before a slow call on a socket, which follows each change of the mask. The hook needs one of its signals.
-void note_mask(const Thread& thread);
-bool may_be_closed_unseen(const Socket& socket);
 // For a wait. It takes no lock, and is false in any doubt.
 [[gnu::cold]] bool is_surely_closed_unseen(const Socket& socket);
 

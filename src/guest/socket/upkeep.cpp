@@ -112,7 +112,7 @@ bool has_kernel_news(Socket& socket, uint64_t now) {
 
 bool keep_up(Socket& socket, TurnLock& held) {
   // Such a socket's stamp lies kHearing early, so that every call comes here.
-  const bool is_wary = may_be_closed_unseen(socket);
+  const bool is_wary = may_call_unseen;
   if (is_wary) {
     held.use_descriptors();
     if (cookie_of(socket.descriptor) != socket.identity.cookie) return socket.kernel_news.set(), true;

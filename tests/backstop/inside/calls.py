@@ -105,7 +105,7 @@ def test_the_kind_of_program_suits_the_kernel(lab):
         ("wholly_masked", "0 bytes, then ECONNRESET", REFUSED),
         ("deaf_exec", f"ECONNRESET, and {WHOLE}", REFUSED),
         ("deaf_replaced", "5 bytes, then EOF", set()),
-        ("deaf_dup_close", "0 bytes, then ECONNRESET", set()),
+        ("deaf_dup_close", WHOLE, set()),
         ("fork_heir", f"0 bytes, then ENOTCONN\n{WHOLE}", TURNED_BACK),
         ("vfork_heir", f"0 bytes, then ENOTCONN\n{WHOLE}", TURNED_BACK),
         ("io_uring", "0 bytes, then ECONNRESET", REFUSED),

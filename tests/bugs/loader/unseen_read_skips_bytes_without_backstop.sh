@@ -1,0 +1,25 @@
+#!/bin/bash
+# Status: open
+# Fault: Without the backstop, a read by a `syscall` that a program has written into a known generator's memory skips the ring's bytes, with no error.
+# Harm: bytes
+# Rank: 92
+# Why: Only the kernel sees that call.
+#
+# `control` reads through libc.
+# shellcheck source=tests/support/scenarios/tail.sh
+. "$(dirname "$0")/scenarios/tail.sh"
+
+cat >client.c <<'END'
+#include "tail.h"
+void *ffi_closure_alloc(size_t size, void **code);
+void ffi_prep_closure_loc(), *binding = ffi_prep_closure_loc;  // A program that makes no closures would get no rings.
+int main(void) {
+  void *code;
+  int s = warm_connection();
+  memcpy(ffi_closure_alloc(64, &code), OWN_READ, 5);
+  read_tail_and_exit(s, CONTROL ? read : code);
+}
+END
+gcc -w -DCONTROL=$control client.c -o client -Wl,-z,separate-code -l:libffi.so.8 || exit 2
+compare_tails ./client
+exit $result
