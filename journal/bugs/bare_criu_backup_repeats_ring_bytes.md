@@ -13,11 +13,10 @@ The socket itself shows that CRIU has been at it: `TCP_QUEUE_SEQ` answers, becau
 | Direction | It uses TCP for | Why that is enough |
 |---|---|---|
 | To that socket | One more byte | The peer has dropped that byte, so the image never gets past it |
-| From it | 16 segments, or its writes of about 8 s | The image ignores acknowledgements of what it has not sent. It stops after 10 segments, or at its first timeout |
+| From it | The peer's window, and at least 64 KiB | The image ignores acknowledgements of what it has not sent. It stops at the end of its window |
 
 **Cost.** Those bytes use TCP each time that such a socket takes a slot.
 
-**What remains.** By reading, an image can still catch up and repeat bytes if its route's `initcwnd` is 16 or more, or if it writes more in its first 3 s than a slow original did in 8 s.
-Without the time limit a quiet connection would never return to rings after a move. `nearwire-runc` therefore goes on changing a backup's images.
+The first form of this fix asked for 16 segments or 8 s, and [an image could catch up](backup_outruns_its_original.md).
 
 **Test.** `tests/bugs/migration/bare_criu_backup_repeats_ring_bytes.py`

@@ -4,6 +4,7 @@ talker.py serve                    echoes on port 7000, and is slow to read ever
 talker.py PROTOCOL ADDRESS FOLDER  checks every byte of the answers on six connections, and is slow to read
                                    some. It leaves the links `rounds` and `failure` in FOLDER
 
+While the file `busy` is in FOLDER, every connection has large requests.
 With $PROBE, a client that waits for an answer sends a segment every 2 s, for over four minutes.
 """
 
@@ -57,7 +58,8 @@ def ask(protocol, address, folder, number, answered):
     answers = connection.makefile("rb")
     try:
         while True:
-            size = 1 + int.from_bytes(os.urandom(2), "big") % (largest // 2)
+            most = max(largest, 16000) if os.path.exists(f"{folder}/busy") else largest
+            size = 1 + int.from_bytes(os.urandom(2), "big") % (most // 2)
             request, expected = exchange_for(protocol, os.urandom(size).hex().encode())
             connection.sendall(request)
             time.sleep(pause)

@@ -172,8 +172,10 @@ class TwoHosts(contextlib.ExitStack):
         try:
             wait_until(are_all_on_rings, "every connection to take rings", PATIENCE)
             before = carried()
+            (self.shared / "busy").touch()  # A dumped socket first sends a window over TCP.
             wait_until(lambda: not before.items() & carried().items(), "every ring to carry bytes", PATIENCE)
         except AssertionError:
             print(self.where["client"].nearwire("ss").stdout)
             raise
+        (self.shared / "busy").unlink()
         self.expect_answers()

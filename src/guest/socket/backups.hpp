@@ -3,7 +3,8 @@
 //
 // A socket that has been dumped or restored therefore leaves its images behind on TCP before it uses a ring.
 // One more byte does that for a reader, which can never fill the gap. A writer ignores acknowledgements of
-// bytes that it has not sent, so it must be behind by more than it can send before its first timeout.
+// bytes that it has not sent, so it sends nothing past the window that it had at the dump, however fast it
+// is. It must be behind by more than that.
 #pragma once
 
 #include <linux/tcp.h>
@@ -11,7 +12,6 @@
 
 #include <algorithm>
 
-#include "guest/sys/clock.hpp"
 #include "guest/sys/kernel.hpp"
 
 namespace nearwire::guest {
@@ -24,21 +24,15 @@ class TcpLead {
     begin(descriptor, taken, queued + 1);
   }
   void begin_writing(int descriptor, uint32_t sent, const tcp_info& info) {
-    constexpr uint32_t kSegments = 16;  // the kernel's first window has 10
-    begin(descriptor, sent, kSegments * std::max(info.tcpi_snd_mss, info.tcpi_advmss));
+    // A window's end moves back only while the peer is short of memory.
+    constexpr uint32_t kUsualWindow = 64 << 10;
+    constexpr uint32_t kFin = 1;
+    begin(descriptor, sent, std::max(info.tcpi_snd_wnd, kUsualWindow) + kFin + 1);
   }
 
   bool is_reached(uint32_t count) {
     if (count - from_ >= bytes_) bytes_ = 0;
     return bytes_ == 0;
-  }
-
-  // For a write that goes by TCP for want of the lead. A slow writer's image would be as slow.
-  void note_write(uint32_t sent) {
-    constexpr uint32_t kSeconds = 8;  // a restored socket's first timeout is 3 s
-    const auto now = static_cast<uint32_t>(1 + rough_now() / kSecond);
-    if (first_write_in_ == 0) first_write_in_ = now;
-    if (now - first_write_in_ >= kSeconds) bytes_ = sent - from_ + 1;
   }
 
  private:
@@ -47,12 +41,10 @@ class TcpLead {
     uint32_t sequence = 0;
     from_ = count;
     bytes_ = get_option(descriptor, IPPROTO_TCP, TCP_QUEUE_SEQ, sequence) ? bytes : 0;
-    first_write_in_ = 0;
   }
 
   uint32_t from_;
   uint32_t bytes_;
-  uint32_t first_write_in_;
 };
 
 }  // namespace nearwire::guest

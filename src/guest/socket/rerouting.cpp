@@ -133,8 +133,7 @@ bool confirm_taken(Socket& socket) {
 bool confirm_sent(Socket& socket, bool may_sleep) {
   TcpCount& tcp = socket.out.tcp;
   if (tcp.is_confirmed) return true;
-  if (TcpLead& lead = socket.flow.writing_lead; !lead.is_reached(tcp.bytes))
-    return lead.note_write(tcp.bytes), false;
+  if (!socket.flow.writing_lead.is_reached(tcp.bytes)) return false;
   await_acknowledgement_now_and_then(socket, may_sleep);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;

@@ -9,10 +9,11 @@
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 
 PIDFD_GETFD = 438
+OUTSIDE = ["sh", "-c", 'shift 3; exec "$@"', "sh"]  # It drops `nearwire run --`.
 
 
 def main():
-    client, server, taker = End("vm0"), End("vm1"), End("vm1", plain=not CONTROL)
+    client, server, taker = End("vm0"), End("vm1"), End("vm1", () if CONTROL else OUTSIDE)
     connect(client, server)
     client("c.send(b'request')")
     need_ring_bytes(server)
