@@ -8,7 +8,7 @@ from ordeal import CLIENT, PEERS, PORT, SERVER
 @pytest.mark.parametrize("release", dotnet.RELEASES)
 def test_kestrel_runs_on_tcp(lab, folder, release):
     command = dotnet.build(release, PEERS / "HttpEcho.cs", folder)
-    server = lab.serve(SERVER, PORT, *command, PORT, env=dotnet.SETTINGS, cwd=folder)
+    lab.serve(SERVER, PORT, *command, PORT, env=dotnet.SETTINGS, cwd=folder)
     lab.run(CLIENT, "curl", "--fail", "--noproxy", "*", f"http://{lab.addr(SERVER)}:{PORT}/[1-2000]")
     totals = lab.totals()
     assert totals["shm_bytes"] == 0 and totals["tcp_bytes"] > 0
