@@ -73,6 +73,23 @@ TEST(SecondFault, AStandbyThatCannotBeAnnouncedKeepsItsConnections) {
   }
 }
 
+TEST(SecondFault, AVmsTalkWithItsNewNeighbourDoesNotHideItsLastHostsCrash) {
+  for (Time arrival{}; arrival < 1s; arrival += 100ms) {
+    Simulation fleet(2, 2, test_seed(), kSockets);
+    const size_t socket = fleet.connect(0, 3);
+    const size_t moved = fleet.run_of(1);
+    fleet.connect(0, 1, Traffic::kBusy);
+    fleet.depart(1, 1);
+    fleet.run(1s);
+    fleet.runs[moved].host = 0;
+    fleet.crash_host(1);
+    fleet.run(arrival);
+    fleet.arrive(moved, 0);
+    fleet.run(kPromise - arrival);
+    EXPECT_FALSE(fleet.sockets[socket].open()) << arrival.count();
+  }
+}
+
 // The hosts stand in a row, and each reaches only its neighbours.
 TEST(SecondFault, NewsCrossesAnyNumberOfHosts) {
   Simulation fleet(5, 1, test_seed(), kSockets);

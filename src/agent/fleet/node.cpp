@@ -86,6 +86,7 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
       if (directory_.find(key) == nullptr) effects_.changes.suspect.insert(key);
     }
   }
+  if (arrival == Arrival::kNew) note_overtaking(vm, now);
   directory_.claim(vm, arrival, now);
   return silence_from;
 }

@@ -186,6 +186,7 @@ class Node {
   void pass_on_late_news(const Incoming& inquiry, Time now);
   void send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now);
   [[nodiscard]] bool has_no_voice(const Directory::Dossier& vm) const;
+  void note_overtaking(const Resident& vm, Time now);
   bool note_sighting(const AddressKey& key, Time time);
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
@@ -245,6 +246,7 @@ class Node {
   size_t small_updates_ = 0;                              // since the last tick
   std::map<Endpoint, std::set<AddressKey>> sighted_vms_;  // lately, by their hosts
   std::map<AddressKey, Time> adrift_heard_;               // by this host's own VMs
+  std::map<AddressKey, Time> overtakers_;  // when each came here, perhaps ahead of its own packets
   std::deque<std::pair<Time, AddressKey>>
       indirect_news_;         // lately learnt of hosts that are out of direct reach
   uint64_t announced_ = 0;    // the end of the log when peers were last caught up

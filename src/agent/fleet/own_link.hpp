@@ -24,6 +24,8 @@ class OwnLink {
 
   [[nodiscard]] Time lag() const { return lag_; }
   [[nodiscard]] bool is_unanswered(Time now) const { return now - round_trip_ > 2 * kHeartbeat; }
+  // Queues keep their order, so none still holds a packet from before then.
+  [[nodiscard]] bool has_drained(Time time) const { return round_trip_ > time; }
   [[nodiscard]] bool seems_cut(Time now) const { return is_unanswered(now) && traffic_ < now - kHeartbeat; }
   [[nodiscard]] Time answered_since(Time now) const {
     return now - round_trip_ > kPressingAt ? now : reconnected_;

@@ -10,12 +10,27 @@ bool Node::has_no_voice(const Directory::Dossier& vm) const {
   return vm.is_adrift() || (vm.departed && membership_.failing(vm.record.host.endpoint));
 }
 
+// A VM's old packets may be in a queue if this host's answers are slow, or the VM is here before the news of
+// its departure. Otherwise its talk with its new neighbours must not hold up the verdict on its last host.
+void Node::note_overtaking(const Resident& vm, Time now) {
+  for (const AddressKey& key : vm.keys) {
+    const Directory::Dossier* known = directory_.dossier(key);
+    if (known == nullptr || known->record.incarnation != vm.incarnation ||
+        known->record.host.endpoint == self_.endpoint)
+      continue;
+    if (membership_.link.lag() >= kHeartbeat ||
+        (known->standing() == Standing::kRunning && !membership_.link.is_unanswered(now)))
+      overtakers_[key] = now;
+  }
+}
+
 void Node::sighted(const AddressKey& peer, Time time) {
   const Directory::Dossier* vm = directory_.dossier(peer);
   if (vm == nullptr || time == kNever) return;
   note_sighting(peer, time);
   // Even a dead or departed VM's packets, as they come out of a queue, show that this host's link works.
-  if (vm->record.host.endpoint != self_.endpoint) membership_.link.note_traffic(time);
+  if (vm->record.host.endpoint != self_.endpoint || overtakers_.contains(peer))
+    membership_.link.note_traffic(time);
   if (has_no_voice(*vm)) {
     Time& last = adrift_heard_.try_emplace(peer, time).first->second;
     last = std::max(last, time);
@@ -122,6 +137,9 @@ const Directory::Dossier* Node::last_sighted_on(const Endpoint& host) const {
 
 // A sighting stops counting for a host as soon as the VM turns out to have left it, or to have a successor.
 void Node::weigh_sightings(Time now) {
+  std::erase_if(overtakers_, [&](const auto& entry) {
+    return membership_.link.has_drained(entry.second) || now - entry.second > kLongestQueue;
+  });
   std::erase_if(sighted_vms_, [&](const auto& entry) {
     const Directory::Dossier* vm = last_sighted_on(entry.first);
     membership_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A network queue that lets through only the old packets of a VM that has since migrated counts as a partition, and connections are reset.
-# Harm: reset
-# Rank: 60
-# Tries: 30
+# Status: fixed
 """A VM fills the queue in front of a host with 3 s of packets, and at once migrates to that host by another way. The
 packets that then come out look like a neighbour's, so the host takes the queue for a partition, and resets an idle
 connection.
