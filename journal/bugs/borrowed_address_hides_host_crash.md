@@ -10,4 +10,6 @@ announces the address's new owner.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
+We also reasoned about the sender's MAC address, and built nothing. A router hides it, a standby often takes it over, and anybody who fakes the traffic can fake it too.
+
 **Test.** `tests/bugs/crashes/borrowed_address_hides_host_crash.py` shows it, and is marked as open.

@@ -6,6 +6,7 @@
 
 **Cause.** A silent host names no connections. To ask all those to its VMs' addresses would reset those to a paused neighbour on the containers' bridge.
 
-**Fix.** It is open, and none has been tried.
+**Fix.** It is open. We let every subnet on the link of `fleet.listen` count as shared with other hosts, and the script got its error after 1.36 s.
+But a paused neighbour on that link then lost its connection when a host died that had a VM with the same address. We showed that with `scenarios/ended_twin.py` and a host's crash, and took the change out.
 
 **Test.** `tests/bugs/crashes/dead_host_in_second_subnet_gives_no_error.py`

@@ -12,4 +12,6 @@ We looked at it again with the stronger evidence that [cured an unreported death
 A program that CRIU has dumped inside a running VM has no socket, drops the connection's packets and answers pings, for as long as its restore takes.
 Having seen the connection before the blackout does not tell the two apart either. [A script](query_spares_dumped_connection.md) holds that case.
 
+The peer's agent could tell the two apart by seeing the reset leave. That needs a tap in every VM that talks to a departed one, and a new reply between agents. We only reasoned about it.
+
 **Test.** `tests/bugs/networks/lost_reset_behind_firewall_hangs_reader.py` shows it, and is marked as open.

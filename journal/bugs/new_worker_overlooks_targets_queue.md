@@ -11,7 +11,7 @@ But the answers to its predecessor's pings were still coming out of the queue. T
 **Fix.** A host counts as behind until it has answered something that this agent asked.
 
 **Second cause.** After that fix had passed 20 runs, a whole run of the suite showed the reset again, now 3.7 s after the worker's start. That is one trip through the queue.
-The host's first answer ended the wait. But it repeats its announcement only once the two agents have a session, which takes a second trip.
+The host's first answer ended the wait. But the worker takes an announcement only once the two agents have a session, and the next repeat comes up to a second after that.
 
 **Second fix.** The answer must be to something that was asked at least 0.6 s after both the agent's start and the session's.
 
@@ -32,11 +32,14 @@ Each cell has the schedules of three hosts with a false reset, a late error and 
 | 20,000 with `--lives`, from 131000000 | 1, 39, 1 | 1, 39, 0 |
 | 1,500 of eight hosts with `--lives`, from 133000000 | | 0, 3, 0 |
 
-**The simulation is still not clean.** We also replayed 16 seeds with a false reset from earlier entries, and six still had one before this fix. We only read the others' schedules, and tried no cure.
+**The simulation is still not clean.** Of 16 seeds with a false reset from earlier entries, five still have one, and [62006499 is cured](arrived_partner_resets_unannounced_owner.md). All but 45150968 need `--lives`.
 
 | Seeds | What happens |
 |---|---|
-| 131016022, 91016280, 91016905, 62006499, with `--lives` | A dead VM's address has a next owner, which is paused, cut off or behind a queue before its announcement has arrived |
-| 44038849 with `--lives`, and 45150968 | A partition of over 2 s meets a queue or a cut agent |
+| 131016022 | A standby's connections are older than the reported death, and their VM arrives on a host that is cut off from it. We made a late first question wait 1.1 s, which cured the seed. We did not keep that, since it adds a second to every error after an arrival or an agent's restart |
+| 91016280 | A frozen agent dates a death after the next owner's start, and that owner is paused before it is announced. It was traced, and no cure was tried |
+| 91016905 | A next owner is behind a queue, and the only VM that showed its host's life is failed over. It was traced, and no cure was tried |
+| 44038849, 45150968 | A partition of over 2 s meets a queue or a cut agent. We only read these schedules |
+| 95022093, a missed death | A next owner is never announced, and its host reboots before any verdict. So it counts as a machine outside Nearwire. It was traced, and no cure was tried |
 
 The late errors that we read have a second fault, most often a queue, a paused partner or a next owner with a firewall. They were not traced.

@@ -319,7 +319,7 @@ TEST(LateNews, OfAPeerWhoseAgentWasAwayForAMinuteFindsALostReset) {
 // The VM is paused, so only its announcement can save it.
 TEST(LateNews, OfAnArrivalBehindAQueueIsAwaitedByANewAgent) {
   for (const Time depth : {1500ms, 2500ms, 3600ms}) {
-    for (Time replaced = 600ms; replaced < depth; replaced += 130ms) {
+    for (Time absence{}; absence < 4s; absence += 130ms) {
       Simulation fleet(3, 2, test_seed(), kSockets);
       const size_t socket = fleet.connect(0, 3);
       const size_t moved = fleet.run_of(3);
@@ -330,10 +330,12 @@ TEST(LateNews, OfAnArrivalBehindAQueueIsAwaitedByANewAgent) {
       fleet.lose_in_transit(3, 0);
       fleet.runs[moved].host = 1;
       fleet.arrive(moved, 1);
-      fleet.run(replaced);
+      fleet.run(1s);
+      fleet.kill_agent(0);
+      fleet.run(absence);
       fleet.restart_agent(0, true);
       fleet.run(15s);
-      EXPECT_TRUE(fleet.sockets[socket].open()) << depth.count() << " " << replaced.count();
+      EXPECT_TRUE(fleet.sockets[socket].open()) << depth.count() << " " << absence.count();
     }
   }
 }
@@ -343,6 +345,11 @@ TEST(Schedules, WithNewAgentsThatOnceOverlookedAQueueOrALostResetDoSoNoLonger) {
     const Played played = play_schedule(3, seed, Repertoire::kLives);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }
+}
+
+TEST(Schedules, WithAPartnerThatArrivesAsANextOwnerIsCutOffKeepTheirPromises) {
+  const Played played = play_schedule(3, 62006499, Repertoire::kLives);
+  EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
 }
 
 TEST(Schedules, WithAwkwardLivesKeepEveryPromise) {

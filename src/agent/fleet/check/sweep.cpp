@@ -334,7 +334,7 @@ void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, He
 // While nothing answers at the address, a sample speaks for all its sockets. Otherwise each is asked. Returns
 // whether any socket may be the dead VM's.
 bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
-  auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
+  auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded, is_taken] = hearing;
   std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
   const auto is_old = [&](const ListedSocket* socket) { return hearing.predates_death(*socket); };
   if (std::ranges::none_of(sockets, is_old)) return false;
@@ -371,7 +371,7 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
 
 // Also decides whether the peer is lost. That takes questions that have had the time for an answer.
 bool SweepPlanner::needs_asking(Hearing& hearing) {
-  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
+  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded, is_taken] = hearing;
   const bool answered = heard + listing.lag >= ruling.doubted_from;
   const bool lately = answered && heard > listing.began - kLately;
   if (ruling.presumption == Presumption::kNone || lately) {
@@ -406,10 +406,12 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   const bool has_spoken =
       ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
   // An idle socket's silence says nothing before it is asked, whereas one with bytes to send asks by itself.
+  // That is not enough if a next owner may have been heard, since this VM may only just have arrived.
   const bool is_idle = std::ranges::none_of(sockets, &ListedSocket::has_bytes_to_send);
-  const Time least_asking = heard >= ruling.successor_from || (has_spoken && is_idle) || ruling.owes_bytes()
-                                ? kAskingThroughACut
-                                : kTick;
+  const Time least_asking =
+      heard >= ruling.successor_from || (has_spoken && (is_idle || is_taken)) || ruling.owes_bytes()
+          ? kAskingThroughACut
+          : kTick;
   // The link may also have come back before anybody looked.
   const bool is_link_new = ruling.has_vanished() && heard + kPressingAt < open.first_look;
   const Time plugged = std::max(open.unplugged, is_link_new ? open.first_look : kNever);

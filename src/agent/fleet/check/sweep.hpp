@@ -166,6 +166,8 @@ class SweepPlanner {
     bool lost = false;        // it is presumed lost, and has not answered
     bool vacant = false;      // since a death, nothing at the address has answered
     Time succeeded = kNever;  // when a dead VM's address got its next owner
+    // Some host has heard what may be a next owner that has not been announced.
+    bool is_taken = ruling.vacant_since != kNever && ruling.rests_on_asking;
 
     // When it last heard its peer, or the peer's agent vouched for it.
     [[nodiscard]] std::optional<Time> last_sign(const ListedSocket& socket) const;
