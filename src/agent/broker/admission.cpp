@@ -79,6 +79,7 @@ Vm& Registry::enter(const VmRecord& record, State state, std::optional<Netns> ne
   vm.netns = std::make_shared<const Netns>(std::move(*netns));
   vm.own_descriptors.add(kOwnDescriptors);
   with_.local(to_local::AddVm{id, vm.spec.name, vm.netns, vm.descriptors, vm.offers});
+  if (state != State::kNew) with_.local(to_local::ExpectUnmetGuests{id});
   return vm;
 }
 

@@ -126,12 +126,12 @@ void Local::act(to_local::AwaitStragglers& message, Site& site) {
   site.stragglers = std::move(message.pids);
   site.idle_guests.each([&](const Process& idle) { return site.stragglers.push_back(idle.pid()), true; });
   site.newest_known_task = newest_task();
-  for (const pid_t pid : std::vector(site.stragglers))
-    std::ranges::copy(Process(pid).children(), std::back_inserter(site.stragglers));
-  if (site.may_have_unmet_guests) {
-    for (const Located& each : live_processes()) {
-      if (each.netns == site.netns->inode) site.stragglers.push_back(each.task);
-    }
+  if (site.may_have_unmet_guests || !site.stragglers.empty()) {
+    Residents residents(site.netns->inode);
+    residents.update();
+    std::set<pid_t> all = residents.tasks();
+    all.insert(site.stragglers.begin(), site.stragglers.end());
+    site.stragglers.assign(all.begin(), all.end());
   }
   watch_last_straggler(site, false);
   if (!site.stragglers.empty()) broker_(to_broker::Stragglers{site.id, site.stragglers});

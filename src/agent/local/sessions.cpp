@@ -34,6 +34,7 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().seconds_to_leave.store(0);
   session->mailbox().mapless_at.store(0);  // it may be of another machine
   site.sessions.insert(session);
+  site.may_have_unmet_guests = true;  // its descendants
   sessions_.emplace(session->id(), session.get());
   site.idle_guests.remove(pid);
   homes_.add(session->mailbox().home, pid, [&site](auto job) { site.errands.add(std::move(job)); });

@@ -74,7 +74,7 @@ struct SealOrphans {
 struct Recover {
   std::map<VmId, Ticket> vms;
 };
-// The VM has come from another host. Any of its processes may have unread bytes from there, and never call.
+// The VM has had another agent. Any of its processes may have unread bytes from then, and never call.
 struct ExpectUnmetGuests {
   VmId vm;
 };
