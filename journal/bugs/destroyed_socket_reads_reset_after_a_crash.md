@@ -11,3 +11,5 @@ mark.
 it has.
 
 **Test.** `tests/bugs/sockets/destroyed_socket_reads_reset_after_a_crash.py`.
+
+**A later look,** by reasoning only. A mark for each peer's address would still be wrong once that VM has restarted, which is the usual case. A question to the agent for each socket would make the promised `ECONNRESET` depend on its answering.

@@ -10,3 +10,6 @@
 VM's network manager would see. Repair mode can also append to the queue of a connected socket, but that moves its sequence number. The failure is visible and has no gap.
 
 **Test.** `tests/bugs/hand_back/hand_back_with_links_down_resets.py`. It is expected to fail.
+
+**A lead.** In a namespace with no link up, a transparent socket in repair mode could not connect. It could after `ip route add local PEER dev lo table default`, so IPv4 needs no device.
+That was not built into the agent. A worker that was killed just then would leave the route in the VM, so the note would have to record it.

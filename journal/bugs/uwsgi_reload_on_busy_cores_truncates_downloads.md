@@ -8,10 +8,23 @@ The client sees each cut, since the body is shorter than its `Content-Length`.
 
 **Cause.** It is not traced. uWSGI gives up a response if a signal interrupts its wait for room, so it probably waits more often or for longer under Nearwire.
 
-**Fix.** None was tried.
+**Fix.** None was found. The last paragraph has an attempt.
 
 **Test.** `tests/bugs/sockets/uwsgi_reload_on_busy_cores_truncates_downloads.sh` is marked as open.
 
 **A later look.** The earlier bug's script once failed beside this one's busy loops. It had one cut in 524 responses, and uWSGI logged one interrupted `poll`, so uWSGI gave that response up.
 A small server then sent 3 MB twelve times on each of 25 connections, on two cores with three busy loops. On TCP it waited in 25 first responses, 18 second ones and 2 later ones, for 86 ms in all.
 Under Nearwire the figures were 24, 15 and 1, and 157 ms. A run of an earlier build had 124 ms on TCP and 77 ms under Nearwire. So both wait while a new connection's buffer grows, and a reload can cut either.
+
+**A trace.** We logged each of uWSGI's waits for room. Nearly every cut was an interrupted wait, and all 42 that we examined came before 1.4 MB had gone by TCP, which suggests a connection's first response. So a cut needs a second signal soon after a reload.
+With signals 3 s apart, five runs on each side had no cut. Both sides waited equally often, 3,269 times on TCP and 3,166 under Nearwire, but for 56 s and 78 s. We did not find why the waits are longer. `NEARWIRE_SPIN=0` did not shorten them.
+
+| Seconds between signals | Cuts in 20 runs on TCP | Under Nearwire |
+|---|---|---|
+| 0.8 | 5 | 5 |
+| 0.7 | 12 | 51 |
+| From 0.4 to 1.2, at random | 13 | 14 |
+| The same again | 5 | 24 |
+| 0.7, with the attempt below | 8 | 18 |
+
+**An attempt.** We built a library that gives a socket with a slot the greatest send buffer at its first spill. The difference remained, and the change is within the noise of those runs. It would also weaken every connection's back-pressure, so it is not in the product.

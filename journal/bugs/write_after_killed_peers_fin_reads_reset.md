@@ -14,3 +14,6 @@ TCP loses that write too, but its read gives the end of file. A running agent se
 bytes were lost, and TCP gives the same if the peer dies a moment later.
 
 **Test.** `tests/bugs/sockets/write_after_killed_peers_fin_reads_reset.py`, which is expected to fail.
+
+**A later attempt.** A receive timestamp would date the FIN to a nanosecond. We tried `SO_TIMESTAMPNS` on plain TCP: a read of a byte had the stamp, and neither a peek nor a read of the FIN did.
+By reasoning only, a robust futex would show the death with no system call, but each thread has one such list, and the C library owns it.
