@@ -14,6 +14,6 @@ podman, runc and CRIU 4.2. The trigger also showed it on Debian's kernel with De
 
 **Fix.** A pod that has only its infra container left stays departed until another container joins it. The new pod's registration is put off until its first container is restored or starts.
 
-**What is left.** A pod in which another container runs on is present again, so its removal resets all its connections. So is one whose infra container has a name of the operator's, since podman marks it in no other way.
+A pod in which another container runs on needed [a second fix](sidecars_pod_resets_checkpointed_container.md).
 
 **Test.** `tests/bugs/migration/pods_removal_resets_checkpointed_container.py`

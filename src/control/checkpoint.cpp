@@ -21,6 +21,7 @@ using nlohmann::json;
 constexpr char kFileName[] = "nearwire.json";
 constexpr char kStreamPrefix[] = "tcp-stream-";
 constexpr char kRestoredFolder[] = "/run/nearwire/restored";
+constexpr char kDumped[] = ".dumped";
 constexpr char kMarks[] = "/run/nearwire/restored/at-work";
 
 // CRIU's image of a connection has two magic words, a length, a tcp_stream_entry of that length, and then the
@@ -97,8 +98,19 @@ struct flock mark_of(uint64_t netns_cookie, int16_t kind) {
   return {kind, SEEK_SET, static_cast<off_t>(netns_cookie), 1, 0};
 }
 
-fs::path dumped_file(uint64_t netns_cookie) {
-  return fmt::format("{}/{}.dumped", kRestoredFolder, netns_cookie);
+fs::path dumped_file(uint64_t netns_cookie, const std::string& holder) {
+  return fmt::format("{}/{}.{:x}{}", kRestoredFolder, netns_cookie, std::hash<std::string>()(holder),
+                     kDumped);
+}
+
+std::vector<fs::path> dumped_files(uint64_t netns_cookie) {
+  const std::string start = fmt::format("{}.", netns_cookie);
+  std::vector<fs::path> files;
+  std::error_code absent;
+  for (const fs::path& each : fs::directory_iterator(kRestoredFolder, absent)) {
+    if (each.extension() == kDumped && each.filename().native().starts_with(start)) files.push_back(each);
+  }
+  return files;
 }
 
 std::chrono::milliseconds steady_now() {
@@ -189,16 +201,25 @@ bool is_runtime_at_work(uint64_t netns_cookie) {
   return fcntl(file.get(), F_OFD_GETLK, &mark) != 0 || mark.l_type != F_UNLCK;
 }
 
-void note_unheard_dump(uint64_t netns_cookie, std::chrono::seconds limit) {
-  const fs::path file = dumped_file(netns_cookie);
+void note_dump(uint64_t netns_cookie, const std::string& holder, std::chrono::seconds limit) {
+  const fs::path file = dumped_file(netns_cookie, holder);
   for (const fs::path& each : fs::directory_iterator(kRestoredFolder)) {
     if (each.extension() == file.extension() && time_left_by(each).count() == 0) fs::remove(each);
   }
   base::replace_file(file, std::to_string((steady_now() + limit).count()));
 }
 
+void forget_dump(uint64_t netns_cookie, const std::string& holder, bool is_restored) {
+  std::error_code absent;
+  if (fs::remove(dumped_file(netns_cookie, holder), absent) || !is_restored) return;
+  if (const auto files = dumped_files(netns_cookie); !files.empty())
+    fs::remove(*std::ranges::min_element(files, {}, time_left_by), absent);
+}
+
 std::chrono::milliseconds time_left_after_dump(uint64_t netns_cookie) {
-  return time_left_by(dumped_file(netns_cookie));
+  std::chrono::milliseconds longest{};
+  for (const fs::path& file : dumped_files(netns_cookie)) longest = std::max(longest, time_left_by(file));
+  return longest;
 }
 
 fs::path restored_file(uint64_t netns_cookie) {

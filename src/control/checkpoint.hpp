@@ -74,8 +74,11 @@ void note_restore(const Checkpoint& checkpoint, const std::filesystem::path& ima
 base::Descriptor mark_runtime_at_work(uint64_t netns_cookie);
 bool is_runtime_at_work(uint64_t netns_cookie);
 
-// For a dump that no agent has heard of, so that the next one does not take the VM's end for a crash.
-void note_unheard_dump(uint64_t netns_cookie, std::chrono::seconds limit);
+// So that the VM's end is not taken for a crash, though no agent has heard of the dump, or the VM has gone on
+// for other containers. `holder` is the container's.
+void note_dump(uint64_t netns_cookie, const std::string& holder, std::chrono::seconds limit);
+// When the container runs in that namespace again. A restore may have given it a new id.
+void forget_dump(uint64_t netns_cookie, const std::string& holder, bool is_restored);
 // 0 if there was none, or its time is up.
 std::chrono::milliseconds time_left_after_dump(uint64_t netns_cookie);
 

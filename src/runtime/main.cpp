@@ -16,11 +16,13 @@
 #include "agent/daemon/settings.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "control/checkpoint.hpp"
 #include "control/client.hpp"
 #include "control/enrolments.hpp"
 #include "control/places.hpp"
 #include "runtime/bundle.hpp"
 #include "runtime/moving.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::runtime {
 namespace {
@@ -63,8 +65,11 @@ void before_create(const Arguments& call) {
 
 void enrol(const Arguments& call, const json& state) {
   const Bundle bundle(state.at("bundle").get<std::string>());
-  if (const auto vm = bundle.vm(state.at("pid")))
-    control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm, bundle.choices());
+  const auto vm = bundle.vm(state.at("pid"));
+  if (!vm) return;
+  control::forget_dump(sockets::cookie_of_netns(sockets::open_netns(vm->netns).get()), holder_of(call),
+                       false);
+  control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm, bundle.choices());
 }
 
 void before_exec(Arguments& call, const json& state) {

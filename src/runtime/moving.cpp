@@ -132,6 +132,7 @@ class Restore {
     const std::string netns = vm ? vm->netns : netns_of(state.at("pid"));
     if (saved_) attempt(call_, [&] { control::note_restore(*saved_, images_of(call_), netns); });
     if (!vm) return;
+    control::forget_dump(cookie_of(netns), holder_of(call_), true);
     control::Choices choices = bundle.choices();
     if (saved_ && saved_->has_tenant) {
       vm->tenant = saved_->tenant;
@@ -201,9 +202,11 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
     });
   }
   const bool has_left_vm = status == 0 && !runs_on && is_enrolled;
-  if (has_left_vm && !is_heard) attempt(call, [&] { control::note_unheard_dump(vm.at("container"), limit); });
+  const auto note_dump = [&] { control::note_dump(vm.at("container"), holder_of(call), limit); };
+  if (has_left_vm && !is_heard) attempt(call, note_dump);
   attempt(call, [&] {
     if (has_left_vm && control::Enrolments(state_folder()).suspend(holder_of(call))) return;
+    if (has_left_vm) attempt(call, note_dump);
     mark.reset();
     agent().call("arrive", vm);
   });

@@ -7,6 +7,7 @@
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "control/checkpoint.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
@@ -234,14 +235,30 @@ void Registry::note_gone(const std::string& name, uint64_t admission, bool unsee
     take_out(vm(name), Exit::kEnded, unseen ? Event::kDieUnseen : Event::kEnd);
 }
 
+// A container that has been dumped from among others still needs its partners when their VM ends.
+bool Registry::await_dumped_containers(const Vm& vm) {
+  if (!vm.is_here() || vm.enrolments.empty()) return false;
+  const fleet::Time left = control::time_left_after_dump(vm.netns_cookie);
+  if (left == fleet::Time()) return false;
+  with_.crashes.depart(vm.spec.name);
+  with_.crashes.await_restore(vm.spec.name, left);
+  VmRecord former = vm.record();
+  former.departed = true;
+  remember(former);
+  return true;
+}
+
 void Registry::take_out(Vm& vm, Exit exit, Event event) {
   const std::string name = vm.spec.name;
   if (event == Event::kRelease || (life::has_departed(vm.state) && exit != Exit::kCrashed))
     remember(vm.record());
+  const bool is_awaited =
+      (exit == Exit::kEnded || exit == Exit::kDisconnected) && await_dumped_containers(vm);
   if (!with_.crashes.remove(name, exit) && exit == Exit::kCrashed && vm.is_here()) event = Event::kDieUnseen;
   if (event == Event::kDieUnseen && (!vm.netns || vms_.size() - members_.size() >= kMostVms))
     event = Event::kEnd;
-  const bool resets = exit == Exit::kCrashed || (exit != Exit::kStopped && !life::has_departed(vm.state));
+  const bool resets =
+      exit == Exit::kCrashed || (exit != Exit::kStopped && !is_awaited && !life::has_departed(vm.state));
   vm.found_dead_ms = fleet::steady_now().count();
   apply(vm, event);
   log::info("vm_removed", {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", resets}});

@@ -114,6 +114,7 @@ class Registry {
   Ticket begin_search(Vm& vm);
   void await_seals(VmId id);
   void roll_back(Vm& vm);
+  bool await_dumped_containers(const Vm& vm);
   void take_out(Vm& vm, Exit exit, life::Event event);
   void remember(const VmRecord& former);
   void forget_former(const std::string& name);

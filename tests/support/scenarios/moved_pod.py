@@ -18,13 +18,15 @@ def make_pod(host):
     return run(*podman, "start", "shop").stdout.strip()
 
 
-def move(host, in_pod=True, new_pods_wait=0):
+def move(host, in_pod=True, new_pods_wait=0, has_sidecar=False):
     pair = Pair(host)
     run("podman", "load", "--input", host.image(PAUSE, {"busybox": Path("/bin/busybox").read_bytes()}))
     archive = host.folder / "reader.tar"
     if in_pod:
         make_pod(host)
     pair.start(*[] if not in_pod else ["--pod=shop"])
+    if has_sidecar:
+        host.podman_run("-d", "--log-driver=k8s-file", "--pod=shop", command=["sleep", "999"], plain=PLAIN, timeout=200)
     pair.hush(True)
     pair.container("checkpoint", "--compress=none", "--export", archive, "reader")
     run("podman", *["rm", "reader"] if not in_pod else ["pod", "rm", "--force", "--time=0", "shop"])
