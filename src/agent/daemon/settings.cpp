@@ -294,7 +294,7 @@ Settings load_settings(const Invocation& invocation) {
   Settings settings;
   if (!invocation.config_file.empty()) {
     apply_file(settings, invocation.config_file);
-  } else if (std::filesystem::exists(kDefaultConfigFile)) {
+  } else if (exists(std::filesystem::symlink_status(kDefaultConfigFile))) {
     apply_file(settings, kDefaultConfigFile);
   }
   for (const auto& assignment : invocation.overrides) apply_override(settings, assignment);
