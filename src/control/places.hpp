@@ -10,6 +10,8 @@ namespace nearwire::control {
 inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
 // Each agent has its live state in a folder here, to which its state folder links.
 inline constexpr char kStoresFolder[] = "/run/nearwire/live";
+// In a state folder: the agent's exported records.
+inline constexpr char kDocumentName[] = "state.json";
 
 const std::string& boot_id();
 

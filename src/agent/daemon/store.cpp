@@ -21,6 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using control::boot_id;
+using control::kDocumentName;
 using nlohmann::json;
 
 constexpr char kLinkName[] = "live";        // in the state folder, to the store
@@ -29,7 +30,6 @@ constexpr char kRecordsName[] = "records";
 constexpr const char* kNotesName = sockets::HandBackService::kFolderName;
 // Of release 0.4.0.
 constexpr int kDocumentVersion = 1;
-constexpr char kDocumentName[] = "state.json";
 constexpr char kSpareDocuments[] = "/run/nearwire/spare";
 constexpr std::array kFleetsFiles{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts",
                                   "fleet.pulse"};
@@ -59,9 +59,11 @@ std::string read_if_there(const fs::path& file) {
   return exists(file) ? base::read_file(file) : "";
 }
 
-// Its state folder has been emptied or deleted since it got its link.
+// Its state folder has been emptied or deleted since it got its link. A backup may lack only the link.
 bool is_disowned(const fs::path& store) {
-  return is_symlink(store / kBackLinkName) && !exists(symlink_status(read_symlink(store / kBackLinkName)));
+  if (!is_symlink(store / kBackLinkName)) return false;
+  const fs::path link = read_symlink(store / kBackLinkName);
+  return !exists(symlink_status(link)) && !exists(link.parent_path() / kDocumentName);
 }
 
 // The lock keeps other agents from tidying it away.
