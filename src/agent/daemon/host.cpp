@@ -108,6 +108,16 @@ std::string warning_of_doubt(const Grant& earlier, const std::string& tenant) {
                      earlier.name, earlier.tenant);
 }
 
+// The containers that have started during a leave are only in their files.
+std::vector<control::Enrolment> filed_in(const std::filesystem::path& state_folder, uint64_t netns_cookie) {
+  auto files = base::try_without_stalling(std::bind(control::read_enrolments, state_folder));
+  if (!base::is_ready(files))
+    base::fail("{} has stalled, so this VM's tenant is unknown", state_folder.native());
+  std::vector<control::Enrolment> found = files.get();
+  std::erase_if(found, [&](const control::Enrolment& each) { return each.netns_cookie != netns_cookie; });
+  return found;
+}
+
 }  // namespace
 
 Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration,
@@ -463,7 +473,9 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   if (is_automatic && !is_containers && orders_.is_removed(cookie)) return {{"incarnation", 0}};
   const Vm* const earlier = registry_.in_namespace(cookie);
   json answer;
-  const std::vector<control::Enrolment> waiting = checkpoints_.put_off_in(cookie);
+  std::vector<control::Enrolment> waiting = checkpoints_.put_off_in(cookie);
+  if (records_.adjustments.has_left && !is_automatic && earlier == nullptr && waiting.empty())
+    waiting = filed_in(state_folder_, cookie);
   if (!is_containers && !waiting.empty()) enrolments = waiting;
   bool keeps_tenant = request.value("keeps_tenant", !request.contains("tenant"));
   if (keeps_tenant) {
