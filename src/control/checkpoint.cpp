@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "control/places.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::control {
@@ -159,13 +160,32 @@ void expect_detached(const std::vector<int>& still_tied) {
 Checkpoint prepare_checkpoint(const Client& agent, const json& vm, const fs::path& images,
                               std::chrono::seconds limit) {
   if (fs::create_directories(images)) fs::permissions(images, fs::perms::owner_all);
-  fs::remove(images / kFileName);
   json request = vm;
   agent.call("depart", request);
+  fs::remove(images / kFileName);
   request["seconds"] = limit.count();
   const json answer = agent.call("checkpoint", request);
   base::replace_file(images / kFileName, {answer.dump()}, 0600);
   return answer;
+}
+
+void prepare_unheard_checkpoint(const fs::path& state_folder, const Enrolment& container,
+                                const fs::path& images) {
+  fs::remove(images / kFileName);
+  std::ifstream file(state_folder / kDocumentName);
+  const json records = json::parse(file, nullptr, false);
+  if (!records.contains("orders")) return;
+  for (const json& order : records["orders"]) {
+    if (order.at("netns_cookie") != container.netns_cookie || order.at("has_tenant") != true ||
+        order.at("tenant") == machines_tenant())
+      continue;
+    Checkpoint made;
+    made.addresses = container.vm.addresses;
+    made.has_own_locks = true;  // nobody has looked
+    made.has_tenant = true;
+    made.tenant = order.at("tenant");
+    base::replace_file(images / kFileName, {json(made).dump()}, 0600);
+  }
 }
 
 void outdate_connections(const fs::path& images) {

@@ -11,6 +11,7 @@
 
 #include "base/descriptor.hpp"
 #include "control/client.hpp"
+#include "control/enrolments.hpp"
 
 namespace nearwire::control {
 
@@ -59,6 +60,10 @@ void expect_detached(const std::vector<int>& still_tied);
 // Departs the VM that the request `vm` names, before CRIU dumps it into `images`.
 Checkpoint prepare_checkpoint(const Client& agent, const nlohmann::json& vm,
                               const std::filesystem::path& images, std::chrono::seconds limit);
+
+// If that has failed. The images get only the operator's tenant, from the agent's exported records.
+void prepare_unheard_checkpoint(const std::filesystem::path& state_folder, const Enrolment& container,
+                                const std::filesystem::path& images);
 
 // For a VM that runs on after its dump, before it returns to rings. Their bytes move no sequence number, so
 // the dumped sockets would go on fitting their peers, however much they had missed. This moves all numbers in

@@ -330,8 +330,12 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     const std::set<std::string> names = names_at_agent(vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
       return enrol(holder, network, vm, chosen);
-    if (chosen.only_joins) return;
     enrolment.vm.name = name_for(vm.name, names);
+    // It makes no VM, and only holds the tenant for any that comes later.
+    if (chosen.only_joins || (vm.addresses.empty() && network.empty())) {
+      enrolment.addresses = enrolment.vm.addresses = {};
+      return store(all_.emplace_back(enrolment));
+    }
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);
@@ -402,7 +406,10 @@ void Enrolments::withdraw(const Enrolment& leaving) {
           : without(heir.vm.addresses, sockets::addresses_of_netns(sockets::open_netns(heir.vm.netns).get()));
   heir.vm.addresses = without(heir.vm.addresses, lost);
   // A running container may get another network, and must then have the name and tenant that it chose.
-  const bool may_reconnect = takes_link && heir.network.empty();
+  const bool may_reconnect =
+      (takes_link && heir.network.empty()) || std::ranges::any_of(all_, [&](const Enrolment& each) {
+        return shares_namespace(each) && each.chose_tenant && is_alive(each);
+      });
   heir.vm.addresses.empty() && !may_reconnect ? erase_if(shares_namespace)
                                               : set_addresses(cookie, heir.vm.addresses);
   if (!lost.empty()) {

@@ -28,6 +28,7 @@ constexpr char kEnabled[] = "nearwire/enabled";
 constexpr std::string_view kEnabledVariable = "NEARWIRE_ENABLED=";
 constexpr std::string_view kPreload = "LD_PRELOAD=";
 constexpr char kAdopted[] = "nearwire/adopted";
+constexpr char kDoubted[] = "nearwire/doubted";
 constexpr char kName[] = "nearwire/name";
 constexpr char kDefaultName[] = "nearwire/default-name";
 constexpr char kMoveSeconds[] = "nearwire/move-seconds";
@@ -51,6 +52,12 @@ FileTree files_of(int pid) {
 
 std::string library_under(const std::string& prefix) {
   return fmt::format("{}{}/{}", prefix, kParts, front::kLibraryName);
+}
+
+std::string without_library(std::string preload, const std::string& library) {
+  if (preload.ends_with(library))
+    preload.resize(preload.size() - std::min(preload.size(), library.size() + 1));
+  return preload;
 }
 
 // Podman names it after its pod's id, and marks it in no other way.
@@ -79,9 +86,19 @@ Bundle::Bundle(const fs::path& folder)
       config_(json::parse(base::read_file(file_))),
       doubted_(
           images_annotations(config_.value("annotations", json::object()), file_.parent_path(), root())) {
+  // After a move, this host's copy of the image may lack what the first host's had.
+  const json trusted = annotations();
+  for (const json& key : json::parse(trusted.value(kDoubted, "[]"), nullptr, false)) {
+    if (key.is_string() && trusted.contains(key))
+      doubted_[key.get<std::string>()] = trusted[key.get<std::string>()];
+  }
   // Only `adopt` can have written the id.
   if (doubted_.value(kAdopted, "") != own_id()) return;
   for (const char* key : {kAdopted, kDefaultName}) doubted_.erase(key);
+}
+
+bool Bundle::is_podmans() const {
+  return file_.parent_path().filename() == "userdata" && !pod();
 }
 
 // Podman's. Under another engine nothing is in doubt, and any word will do.
@@ -240,6 +257,9 @@ json Bundle::under_nearwire(json process, const FileTree& files) const {
 void Bundle::adopt(const std::string& id) {
   config_["annotations"][kDefaultName] = default_name(id);
   config_["annotations"][kAdopted] = own_id();
+  json keys;
+  for (const auto& [key, value] : doubted_.items()) keys.push_back(key);
+  if (!keys.empty()) config_["annotations"][kDoubted] = keys.dump();
   const bool runs_nothing = pod().value_or(Pod()).is_sandbox;
   if (const std::string prefix = free_prefix(); !prefix.empty() && mounted_prefix().empty() &&
                                                 !runs_nothing &&
@@ -247,6 +267,39 @@ void Bundle::adopt(const std::string& id) {
     mount_nearwire(prefix);
     config_["process"] = under_nearwire(config_.at("process"), files_to_be());
   }
+  rewrite(file_, config_);
+}
+
+void Bundle::restore_command(json& process) const {
+  const std::string prefix = mounted_prefix();
+  if (json& words = process.at("args");
+      words.size() > 3 && words[0] == prefix + kLauncher && words[2] == "--")
+    words.erase(words.begin(), words.begin() + 3);
+  auto variables = process.value("env", std::vector<std::string>());
+  const std::string own = without_library(variable_of(process, kPreload).value_or(""), library_under(prefix));
+  std::erase_if(variables, [](const std::string& each) { return each.starts_with(kPreload); });
+  process["env"] = variables;
+  if (!own.empty()) set_variable(process, kPreload, own);
+}
+
+// Podman has made its copy before it calls the runtime.
+void Bundle::prepare_export() const {
+  const fs::path file = file_.parent_path() / "spec.dump";
+  if (!is_podmans() || mounted_prefix().empty() || !exists(file)) return;
+  json copy = json::parse(base::read_file(file));
+  restore_command(copy.at("process"));
+  rewrite(file, copy);
+}
+
+void Bundle::undo_earlier_adoption() {
+  if (!is_podmans() || annotation(kAdopted).empty()) return;
+  if (const std::string prefix = mounted_prefix(); !prefix.empty()) {
+    restore_command(config_.at("process"));
+    std::erase_if(config_["mounts"].get_ref<json::array_t&>(), [&](const json& mount) {
+      return mount.at("destination") == prefix + kLauncher || mount.at("destination") == prefix + kParts;
+    });
+  }
+  config_["annotations"].erase(kAdopted);
   rewrite(file_, config_);
 }
 
@@ -270,7 +323,7 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   const base::Descriptor netns = sockets::open_netns(vm.netns);
   vm.addresses = sockets::is_behind_proxy(netns.get()) ? std::vector<std::string>{"127.0.0.1"}
                                                        : sockets::addresses_of_netns(netns.get());
-  return vm.addresses.empty() ? std::nullopt : std::optional(vm);
+  return vm.addresses.empty() && !choices().tenant ? std::nullopt : std::optional(vm);
 }
 
 bool Bundle::has_replaced_files(int pid) const {
@@ -318,9 +371,7 @@ std::optional<std::string> Bundle::own_preload_if_hidden(const json& process, in
   const std::string prefix = mounted_prefix();
   const std::string library = library_under(prefix);
   if (prefix.empty() || files_of(pid).find(library).file) return std::nullopt;
-  std::string own = variable_of(process, kPreload).value_or("");
-  if (own.ends_with(library)) own.resize(own.size() - std::min(own.size(), library.size() + 1));
-  return own;
+  return without_library(variable_of(process, kPreload).value_or(""), library);
 }
 
 void Bundle::adopt_command(const fs::path& process_file, int pid) const {

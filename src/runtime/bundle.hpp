@@ -23,13 +23,17 @@ class Bundle {
   // Rewrites the file, so that the container is registered when it starts. Where that cannot harm it, it also
   // gets Nearwire's files, and its program is put under Nearwire.
   void adopt(const std::string& id);
-  // These do the same for an `exec` in the container whose first process is `pid`. One rewrites the file that
-  // describes the new process, and the other returns the words to run in place of `words`.
+  // Podman's export makes this file the container's lasting description. So a checkpoint takes Nearwire out
+  // of its command, and each later start takes out the mounts, which only the restore needs.
+  void prepare_export() const;
+  void undo_earlier_adoption();
+  // These do what `adopt` does for an `exec` in the container whose first process is `pid`. One rewrites the
+  // file that describes the new process, and the other returns the words to run in place of `words`.
   void adopt_command(const std::filesystem::path& process_file, int pid) const;
   [[nodiscard]] std::vector<std::string> adopt_command(const std::vector<std::string>& words, int pid) const;
 
-  // The VM that an adopted container makes or joins, unless it has no address or no network of its own.
-  // Any other has one only if it names a tenant, which the CNI plugin's VM must get.
+  // The VM that an adopted container makes or joins, unless it has no network of its own. One that is not
+  // adopted or has no address has one only if it names a tenant, which any later VM there must get.
   [[nodiscard]] std::optional<control::VmSpec> vm(int pid) const;
   [[nodiscard]] control::Choices choices() const;
   // If the running container has hidden Nearwire's files, the LD_PRELOAD that it would have had without them.
@@ -50,6 +54,7 @@ class Bundle {
  private:
   // Without those that are in doubt.
   [[nodiscard]] nlohmann::json annotations() const;
+  [[nodiscard]] bool is_podmans() const;
   [[nodiscard]] std::string own_id() const;
   [[nodiscard]] bool is_adopted() const;
   [[nodiscard]] std::string annotation(const std::string& key) const;
@@ -65,6 +70,7 @@ class Bundle {
   [[nodiscard]] std::string mounted_prefix() const;
   [[nodiscard]] std::string free_prefix() const;
   void mount_nearwire(const std::string& prefix);
+  void restore_command(nlohmann::json& process) const;
   [[nodiscard]] nlohmann::json seccomp() const;
   [[nodiscard]] bool has_room_for_nearwire(const nlohmann::json& process) const;
   [[nodiscard]] nlohmann::json under_nearwire(nlohmann::json process, const FileTree& files) const;

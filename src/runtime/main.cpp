@@ -59,6 +59,7 @@ bool adopts_by_default() try {
 
 void before_create(const Arguments& call) {
   Bundle bundle(call.option("bundle", "b", "."));
+  if (call.verb != "restore") bundle.undo_earlier_adoption();
   const std::optional<bool> wish = bundle.wish(call.container);
   if (wish ? *wish : adopts_by_default()) bundle.adopt(call.container);
 }

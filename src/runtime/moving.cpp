@@ -166,15 +166,16 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   if (call.has_flag("--pre-dump")) runtime.become(call.words);
 
   if (!parts.empty()) attempt(call, [&] { save_parts(parts, images_of(call)); });
+  attempt(call, [&] { bundle.prepare_export(); });
   json vm;
   base::Descriptor mark;
-  bool is_enrolled = false;
+  std::optional<control::Enrolment> enrolment;
   attempt(call, [&] {
-    const auto enrolment = control::Enrolments(state_folder()).find_or_recall(holder_of(call));
-    is_enrolled = enrolment.has_value();
+    enrolment = control::Enrolments(state_folder()).find_or_recall(holder_of(call));
     if (enrolment) vm = {{"name", enrolment->vm.name}, {"container", enrolment->netns_cookie}};
     if (!enrolment && !parts.empty()) vm = vm_around(state.at("pid"));
   });
+  const bool is_enrolled = enrolment.has_value();
   const fs::path images = images_of(call);
   const bool runs_on = call.has_flag("--leave-running");
   fs::remove(images / kRunsOn);
@@ -193,6 +194,11 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
     allow_nearwires_locks(call, made);
     control::expect_detached(made.still_tied);
   });
+  if (!is_heard) {
+    attempt(call, [&] {
+      control::prepare_unheard_checkpoint(state_folder(), enrolment.value_or(control::Enrolment()), images);
+    });
+  }
   int status = runtime.run(call.words);
   if (status == 0 && runs_on) {
     status = EXIT_FAILURE;  // unless the images are safe to restore
