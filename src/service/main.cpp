@@ -139,6 +139,13 @@ bool has_socket_for_errors(const std::string& unit) {
   return false;
 }
 
+// Each of them gets the variables. They come one to a line.
+std::string later_commands(const std::string& unit) {
+  std::string commands = property_of(unit, "ExecStartPre");
+  commands.erase(0, commands.rfind("/prepare-service start "));
+  return commands + '\n' + property_of(unit, "ExecStart,ExecStartPost,ExecReload,ExecStop,ExecStopPost");
+}
+
 // A static program would pass the library on unchecked, even into a chroot whose linker then complains of it.
 // So it gets what a guest gives such a child when there is no loader.
 bool takes_library(const std::string& unit, const fs::path& library) {
@@ -148,7 +155,7 @@ bool takes_library(const std::string& unit, const fs::path& library) {
   const std::string root = property_of(unit, "RootDirectory");
   std::string folders = property_of(unit, "ExecSearchPath");
   std::ranges::replace(folders, ' ', ':');  // as systemctl prints a list
-  std::istringstream commands(property_of(unit, "ExecStart"));
+  std::istringstream commands(later_commands(unit));
   for (std::string line; std::getline(commands, line);) {
     constexpr std::string_view kStart = "{ path=";
     if (!line.starts_with(kStart)) continue;
