@@ -40,3 +40,6 @@ kernel logged the line that both machines had. So that limit alone gives all tha
 
 One bug of Nearwire's that has since been fixed has the same look: [a linger that was left behind](bugs/killed_reader_leaves_reset_on_close.md). It
 needs a killed child that shared the socket. Neither can be ruled out for those runs.
+
+We then tried to bring it back on today's code, on overloaded cores. In 818 connections a writer closed with 1,038 bytes unread in a ring: with no migration, just before its reader's, or just after either end's.
+Every byte arrived, and then the end of file. No host crashed in that run, as two had in the soak.
