@@ -1,5 +1,7 @@
 #include "guest/process/reserved_numbers.hpp"
 
+#include <algorithm>
+
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -9,9 +11,11 @@ namespace {
 Atomic<uint32_t> claims;
 Atomic<long> known_limit;
 
+// A low free number may be the last, in a program that has been at its limit before.
 bool is_near_limit(long lowest_free) {
   constexpr long kMargin = 32;  // for what other threads take meanwhile
-  return claims.load() != 0 && lowest_free + kMargin + claims.load() >= known_limit.load();
+  return claims.load() != 0 &&
+         std::max(lowest_free, highest_programs_descriptor()) + kMargin + claims.load() >= known_limit.load();
 }
 
 template <typename Visit>

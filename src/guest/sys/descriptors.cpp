@@ -193,6 +193,10 @@ bool has_free_numbers(size_t count) {
          std::all_of(highest, highest + count, [](const pollfd& entry) { return entry.revents == POLLNVAL; });
 }
 
+long highest_programs_descriptor() {
+  return highest_made.load();
+}
+
 void note_programs_descriptor(long descriptor) {
   if (descriptor > highest_made.load()) highest_made.store_release(descriptor);
 }
@@ -243,7 +247,7 @@ int take_free_number(long below) {
   const long lowest = sys(SYS_eventfd2, 0, O_CLOEXEC);
   if (lowest < 0) return -1;
   long copy = -1;
-  for (long number = below - 1; number > lowest && copy < 0; --number)
+  for (long number = below - 1; number > lowest && copy < 0; number -= 1 + (below - number) / kHeadroom)
     copy = sys(SYS_fcntl, lowest, F_DUPFD_CLOEXEC, number);
   if (copy >= 0) sys(SYS_close, lowest);
   return enter_as_private(copy >= 0 ? copy : lowest);

@@ -16,6 +16,7 @@ uint32_t private_attempts();
 
 // For each descriptor that the program gets.
 void note_programs_descriptor(long descriptor);
+long highest_programs_descriptor();  // ever
 bool has_program_reached(long number);
 bool has_program_reached_headroom();
 // Whether a program that has come this far is about to skip the guest's numbers, or has done so.
@@ -47,7 +48,7 @@ int make_private(long descriptor);
 // Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
 // waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
 void make_room_for_private(int open);
-// Makes a private descriptor only to keep a number from the program: the highest free one under `below`, or
+// Makes a private descriptor only to keep a number from the program: a high free one under `below`, or
 // else the lowest. Returns -1 if there is none.
 int take_free_number(long below);
 // Does nothing with -1, and leaves -1.
