@@ -13,4 +13,6 @@ it is.
 A program could write its counts somewhere as it exits, but the script's programs are killed, as a crashed VM's are. Counts that survive that must live in a named file, which
 every user of the VM could write and nobody would remove.
 
+A later try was to keep a mailbox alive by a name in the agent's store. The kernel refuses both ways for a memfd: `linkat` gives `EXDEV`, and a bind mount `EINVAL`.
+
 **Test.** `tests/bugs/monitoring/totals_miss_process_that_ends_unseen.py`
