@@ -62,8 +62,8 @@ rlim_t top_for_private(long lowest_free, rlim_t soft) {
 // lowest that was free.
 long copy_below_soft_limit(int descriptor, rlim_t soft) {
   if (soft < kLeastLimit) return -1;
-  const bool was_moved = brief_to.load() != 0 && descriptor >= brief_to.load() &&
-                         file_at(descriptor) == nullptr && !has_program_reached(brief_to.load() - kHeadroom);
+  const bool was_moved =
+      brief_to.load() != 0 && descriptor >= brief_to.load() && file_at(descriptor) == nullptr;
   const long made_with = was_moved ? brief_from.load() : descriptor;
   const rlim_t top = top_for_private(made_with, soft);
   for (const rlim_t band : {std::min(top / 8, kMostPrivate), top / 2}) {
