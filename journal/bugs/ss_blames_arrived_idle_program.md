@@ -1,0 +1,11 @@
+# `ss` blames an idle program that has arrived
+
+**Found by.** A tester, a model.
+
+**How it shows.** After a migration, `ss` gives `not_under_nearwire` for a program that has been on rings and is idle.
+
+**Cause.** The agent does not survey a VM that arrives, so it does not know that VM's idle guests.
+
+**Not fixed.** No cure has been built.
+
+**Test.** `tests/bugs/monitoring/ss_blames_arrived_idle_program.py`, which is expected to fail.
