@@ -339,8 +339,9 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
   go_to(watch, Entry::kAfterChild);
   if (!body.reaches() || site.is_exposed == 0) return body.reaches();
   add_gate_with_traps(stub, place->code + start);
-  if (traps_every_landing(stub)) return true;
-  if (stub.target() != place->code + start) remove_gate(stub.target());
+  // One large mapping can take every place for a gate, which is too common to cost rings.
+  if (stub.target() == place->code + start || traps_every_landing(stub)) return true;
+  remove_gate(stub.target());
   return false;
 }
 
