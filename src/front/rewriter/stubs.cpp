@@ -1,7 +1,6 @@
 #include "front/rewriter/stubs.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cstddef>
 #include <initializer_list>
 
@@ -280,18 +279,6 @@ void add_gate_with_traps(Stub& stub, const uint8_t* start) {
   }
 }
 
-// Whether the jump has a trap wherever an instruction begins under it. The site is still unchanged.
-bool traps_every_landing(const Stub& stub) {
-  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof stub.distance>>(stub.distance);
-  const uint8_t* end = stub.return_address + stub.after;
-  for (int at = 0, length = 0; at < kJumpLength && stub.to_jump == 0; at += length) {
-    length = std::max<int>(decode(stub.site + at, end).length, 1);
-    const bool is_long_trap = at == kJumpLength - 1 && length > 1 && bytes.back() == kLongTrap[0];
-    if (at != 0 && !is_long_trap && std::ranges::count(kTraps, bytes[at - 1]) == 0) return false;
-  }
-  return true;
-}
-
 // Builds in `stub` what is to lie at `place`. False if it cannot work there.
 bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, const Site& site) {
   const uint8_t* call = &code[site.offset];
@@ -337,12 +324,8 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
   Assembler watch(stub.code + Stub::kWatch, place->code + Stub::kWatch);
   watch.bytes({0x0f, 0x05});
   go_to(watch, Entry::kAfterChild);
-  if (!body.reaches() || site.is_exposed == 0) return body.reaches();
-  add_gate_with_traps(stub, place->code + start);
-  // One large mapping can take every place for a gate, which is too common to cost rings.
-  if (stub.target() == place->code + start || traps_every_landing(stub)) return true;
-  remove_gate(stub.target());
-  return false;
+  if (body.reaches() && site.is_exposed != 0) add_gate_with_traps(stub, place->code + start);
+  return body.reaches();
 }
 
 bool keeps_call(const Stub& stub) {

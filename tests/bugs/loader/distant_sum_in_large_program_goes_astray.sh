@@ -1,5 +1,9 @@
 #!/bin/bash
-# Status: fixed
+# Status: open
+# Fault: In a program of over 2 MB that is not position-independent, a jump that distant code computes to one of the last instructions before a `syscall` can crash, or change the call's arguments.
+# Harm: bytes
+# Rank: 97
+# Why: Such a program leaves too little space below it for a jump whose every byte is a trap.
 #
 # As distant_sum_lands_in_moved_bytes, 20 MB into the program's code.
 #
