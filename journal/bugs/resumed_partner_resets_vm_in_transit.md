@@ -13,10 +13,8 @@
 The failed run's log was lost, and 360 more runs, six at a time on four cores, all passed. So a model found these cases by reading, and then forced each. We infer from the timing that the first was the one in that run.
 The cache of links serves only replies to queries, and had no part in it.
 
-**Fix.** A carrier counts once its link is running. The agent looks as soon as its first questions have gone unanswered. For a VM that has vanished between two hosts, the 1.1 s begin no earlier than the end of the first look.
+**Fix.** A carrier counts once its link is running. The agent looks as soon as its first questions have gone unanswered. The third case [is still open](held_up_agent_resets_resumed_partner.md).
 
-**Wrong guess.** We first applied the last rule to every peer that only its own silence condemns. In the simulation, that made errors late for a host's crash beside an agent's restart.
-
-**Cost.** If the partner arrives, or its agent restarts or stands still, after a VM has died in a migration, the error comes about 1.2 s later in place of 0.2 s.
+**Wrong guess.** We first began the 1.1 s at the first look for every peer that only its own silence condemns. In the simulation, that made errors late for a host's crash beside an agent's restart.
 
 **Test.** `tests/bugs/migration/resumed_partner_resets_vm_in_transit.py`. A dormant link stands in for the slow lock.

@@ -201,8 +201,6 @@ struct Ruling {
   bool has_agent = false;  // which can be asked about single connections
   SocketQuery::State remains = SocketQuery::State::kNothingRemains;
 
-  // See kVanished. Only a death has connections challenged that are younger than its last call.
-  [[nodiscard]] bool has_vanished() const { return vacant_since == kNever && challenge_before > last_call; }
   [[nodiscard]] bool owes_bytes() const { return remains == SocketQuery::State::kBytesRemain; }
 };
 

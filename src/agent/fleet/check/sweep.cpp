@@ -106,7 +106,7 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
     if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
     open.due = open.second_look > now + kGrain ? open.second_look : kForever;
-    if (open.was_held_up(listing)) open.discount(listing.began - open.planned);
+    if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
     if (is_querying) open.query_before = now - kLately;
     if (!sockets.empty()) {
       for (const ListedSocket* socket : sockets) {
@@ -124,10 +124,6 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   }
   ask(to_ask, orders);
   return orders;
-}
-
-bool SweepPlanner::OpenCase::was_held_up(const SocketListing& listing) const {
-  return listing.began > planned + kLately;
 }
 
 // Nothing was asked while the agent stood still.
@@ -382,10 +378,7 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     return false;
   }
   // Questions from before the agent stood still say nothing of the sockets that there are now.
-  if (!open.asked_since || now - open.last_asked > kStaleQuestion) {
-    open.asked_since = now;
-    open.looks_at_link = 0;
-  }
+  if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
   open.last_asked = now;
   const std::map<uint64_t, Time> earlier = std::exchange(open.first_asked, {});
   for (const ListedSocket* socket : sockets) {
@@ -394,13 +387,9 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
   }
   const bool is_lost = ruling.presumption == Presumption::kLost;
-  if (open.looks_at_link == 0 || (open.looks_at_link == 1 && open.was_held_up(listing)))
-    open.first_look = now;
   // Most doubts end with the first questions, and the look may take a lock.
-  if (ruling.rests_on_asking && (is_lost || now + kGrain >= *open.asked_since + kTick)) {
+  if (ruling.rests_on_asking && (is_lost || now + kGrain >= *open.asked_since + kTick))
     hearing.look_for_link();
-    ++open.looks_at_link;
-  }
   // A link that has just come back may first have to find its neighbours. What has answered just after a
   // death may be a next owner too.
   const bool has_spoken =
@@ -412,11 +401,8 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
       heard >= ruling.successor_from || (has_spoken && (is_idle || is_taken)) || ruling.owes_bytes()
           ? kAskingThroughACut
           : kTick;
-  // The link may also have come back before anybody looked.
-  const bool is_link_new = ruling.has_vanished() && heard + kPressingAt < open.first_look;
-  const Time plugged = std::max(open.unplugged, is_link_new ? open.first_look : kNever);
   const Time spared_from =
-      std::max(ruling.rests_on_asking ? plugged : kNever, has_spoken ? heard + kLately : kNever);
+      std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingThroughACut &&
                  listing.began + kGrain >= *open.asked_since + least_asking &&
                  ruling.answered_until >= *open.asked_since;

@@ -132,8 +132,6 @@ class SweepPlanner {
     std::set<uint64_t> strangers{};  // of those that have since shown that they are not the dead VM's
     bool was_vacant = false;         // nothing answered for a while afterwards
     Time unplugged = kNever;         // when the VM may last have had no link
-    int looks_at_link = 0;           // since `asked_since`
-    Time first_look = kNever;        // when the first of those had ended
     Time unheard = kNever;           // when the address was last found with no sign of life
     Time query_before = kNever;      // a socket last heard before this may have missed its reset
     int looks_to_trust_link = 0;
@@ -142,7 +140,6 @@ class SweepPlanner {
     int challenges = 0;
     Time next_challenge = kNever;
 
-    [[nodiscard]] bool was_held_up(const SocketListing& listing) const;
     void discount(Time lost);
   };
 

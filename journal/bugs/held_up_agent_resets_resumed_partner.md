@@ -1,0 +1,13 @@
+# An agent that stood still resets a partner that has just resumed
+
+A model found it by reading, as the third case of [this bug](resumed_partner_resets_vm_in_transit.md), and forced it.
+
+**Cause.** An agent that has not seen the link come back allows no time for ARP's retry.
+
+**Tried and undone.** For a VM that had vanished between two hosts, the 1.1 s began no earlier than the first look at the partner's link. The script passed.
+But each migration of the partner is a first look by another agent, so the wait began again. `chaos` then failed seven runs of seven, with errors 2.0 to 2.7 s after a death in transit.
+It passed four of four without that rule. A late error after one migration is far likelier than this reset, so we took the rule out.
+
+**Left to try.** Apply the rule only when the agent itself has stood still or been replaced, and not after an arrival.
+
+**Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py` shows it.

@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: If a VM's pause ends while its agent stands still, its connection to a peer that has migrated unannounced can be reset.
+# Harm: reset
+# Rank: 62
+# Why: Allowing a second for ARP after every first look at a link makes errors late for a partner that migrates.
+"""A server migrates and is not announced, while its client is paused. The client resumes just after losing an ARP
+request, and its agent stands still until then. The connection is healthy, and must be kept.
+
+`control`: the server is announced.
+"""
+
+import time
+
+from rig.hosts import run, sh
+from scenarios.resumed_partner import LOSE_ARP_REQUEST, keeps_connections
+
+
+def agent_is_held_up(client, go_missing):
+    go_missing(), time.sleep(2)
+    agent = f"{client.host.agent.pid} {client.host.worker()}"
+    sh(f"kill -STOP {agent}"), time.sleep(1.2)
+    client.sh("ip neighbour flush all nud all"), client(LOSE_ARP_REQUEST)
+    client.plug(True)
+    sh(f"kill -CONT {agent}", False)  # the supervisor may replace its worker at once
+
+
+run(lambda: keeps_connections(agent_is_held_up))
