@@ -173,7 +173,8 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   attempt(call, [&] {
     enrolment = control::Enrolments(state_folder()).find_or_recall(holder_of(call));
     if (enrolment) vm = {{"name", enrolment->vm.name}, {"container", enrolment->netns_cookie}};
-    if (!enrolment && !parts.empty()) vm = vm_around(state.at("pid"));
+    if (parts.empty() || (enrolment && !enrolment->vm.addresses.empty())) return;
+    if (const json around = vm_around(state.at("pid")); !around.is_null()) vm = around;
   });
   const bool is_enrolled = enrolment.has_value();
   const fs::path images = images_of(call);

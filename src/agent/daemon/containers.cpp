@@ -158,6 +158,10 @@ void Containers::catch_up_identity(const std::vector<Enrolment>& enrolments) {
   control::VmSpec spec = vm->spec;
   if (without(spec.addresses, present_in(*vm)) == spec.addresses)
     return registry_.remove(spec.name, fleet::Exit::kEnded);
+  if (is_bare && filed.vm.addresses.empty()) {  // so no file would add it again
+    spec.tenant = filed.vm.tenant;
+    return admit(spec, filed.netns_cookie);
+  }
   if (has_started || is_bare) return registry_.remove(spec.name);
   log::warning("tenant_in_doubt",
                {{"name", spec.name}, {"tenants", nlohmann::json::array({spec.tenant, filed.vm.tenant})}});
