@@ -14,8 +14,9 @@ Atomic<long> known_limit;
 // A low free number may be the last, in a program that has been at its limit before.
 bool is_near_limit(long lowest_free) {
   constexpr long kMargin = 32;  // for what other threads take meanwhile
-  return claims.load() != 0 &&
-         std::max(lowest_free, highest_programs_descriptor()) + kMargin + claims.load() >= known_limit.load();
+  if (claims.load() == 0) return false;
+  const long near = known_limit.load() - kMargin - claims.load();
+  return lowest_free >= near || (highest_programs_descriptor() >= near && has_program_reached(near));
 }
 
 template <typename Visit>

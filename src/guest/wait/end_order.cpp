@@ -6,6 +6,8 @@
 namespace nearwire::guest {
 namespace {
 
+constexpr ptrdiff_t kMostSteps = 16384;  // for all ends of one wait, which holds the lock of its set
+
 const Socket* socket_with(EpollSet& set, uint64_t data) {
   const Watch* watch = set.by_data.chain_of(data);
   while (watch != nullptr && watch->data != data) watch = watch->by_data.next;
@@ -29,11 +31,13 @@ bool has_stamped_end(EpollSet& set, uint64_t data) {
 }
 
 void put_ends_in_order(EpollSet& set, std::span<epoll_event> events) {
-  for (auto end = events.begin(); end != events.end(); ++end) {
+  ptrdiff_t steps = 0;
+  for (auto end = events.begin(); end != events.end() && steps < kMostSteps; ++end) {
     if (!has_stamped_end(set, end->data.u64)) continue;
     const uint64_t came_at = time_of_news(set, end->data.u64);
     auto place = end;
     while (place != events.begin() && time_of_news(set, place[-1].data.u64) > came_at) --place;
+    steps += end - place;
     std::rotate(place, end, end + 1);
   }
 }
