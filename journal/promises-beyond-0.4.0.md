@@ -19,7 +19,7 @@ It has the promises that the list for 0.4.0 lacks. Figures of speed are left out
 | 12 | The backstop catches reads, writes, `splice`, `sendfile`, `execve`, `dup` and `close` that go round the library, and they get the right bytes. It works while the agent is down. | docs/agent.md, CHANGELOG.md |
 | 13 | `backstop attach` updates the hook with no gap, and `detach` takes it away only once the agent has drained, left or stopped. Earlier connections are guarded from the next reload. | docs/agent.md |
 | 14 | Under the backstop, an outside `pidfd_getfd` of a socket on rings gives `EBUSY`, and an io_uring or 32-bit call that goes round the library gives `ECONNRESET`. | docs/compatibility.md |
-| 15 | .NET 8 and 10 get rings. Under the backstop so do PyPy, Ruby with YJIT and single-file .NET programs, and an inherited epoll set gets its rings back. | CHANGELOG.md, docs/programs.md |
+| 15 | Under the backstop Ruby with YJIT gets rings, and an inherited epoll set gets its rings back. Rings for .NET and PyPy were withdrawn, since both could lose bytes. | CHANGELOG.md, docs/programs.md |
 | 16 | A firewall that loses its table has its ring connections probed within 0.5 s. | docs/agent.md |
 | 17 | A socket in a BPF socket map, or with a firewall helper, stays on TCP with its bytes in order. `ss` says `rerouted`, and `doctor` names the maps. | CHANGELOG.md |
 | 18 | podman and runc move a busy container by checkpoint and restore, with no Nearwire command and no `--file-locks`, also to a host with another build. Restored connections return to rings. | docs/migration.md, CHANGELOG.md |

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by.** A model, as what is left of [a fix](distant_sum_in_large_program_goes_astray.md).
+**Found by.** A model, while it tried to fix [a like bug](distant_sum_in_large_program_goes_astray.md).
 
 **Cause.** With no free page for a gate, the site jumps straight to its stub. A landing in that jump runs its distance as an instruction.
 
