@@ -31,8 +31,37 @@ The commands were the same.
 | Its share on rings, and shared MiB | 99.3 to 99.5%, 410 to 423 | 99.3 to 99.7%, 426 to 440 |
 
 The median gains fell by 2% and 7%, within the earlier commit's own ranges. Neither work has generated code, so the system call that the JVM and Node now make
-for each use of a ring without the backstop is not in these figures, and has not been measured.
+for each use of a ring without the backstop is not in these figures. The next section has it.
 On our own overloaded machine, Larkspur had 98.3 to 98.4% on rings in three runs after [the proof that TCP is empty](bugs/rewriters_bytes_are_overtaken.md), and 92.4% in a fourth. That one was not traced.
+
+## The JVM and Node
+
+The command was `nearwire bench jvm-mesh --quick --quota 0 --warmup 6 --seconds 3 --turns 4 --paths tcp,nearwire`, and the same for `node-mesh`, in turns on an idle machine with no backstop.
+
+| | 6bafc8f1 | b0b93e15 |
+|---|---|---|
+| The JVM's gain at peak | 1.56, 1.59, 1.50 | 1.53, 1.50, 1.45 |
+| Node's gain at peak | 1.49, 1.46, 1.46 | 1.38, 1.31, 1.42 |
+| The JVM's p99 over TCP's at 40% | 0.80, 0.99, 0.79 | 0.82, 0.85, 1.07 |
+| Node's p99 over TCP's at 40% | 15.2, 2.74, 6.56 | 11.0, 12.5, 2.55 |
+
+The median gains fell by 4% and 5%, and rings carried 99.9% or more. Node's tail is long on both commits. We did not trace it.
+The warm-up was 6 s in place of the usual 15, so its compiler may still have been at work on the homes.
+
+## The third group of fixes
+
+The commands were `nearwire bench load` and `large`, with `--quick --paths tcp,nearwire`, in turns. In the first series the machine's cores waited 20 to 139 s in all for their host during each run of 35 s.
+So we ran a second, in which they waited 2 to 31 s, and longer under the earlier commit.
+
+| | b0b93e15, first | 1e9fc9a4, first | b0b93e15, second | 1e9fc9a4, second |
+|---|---|---|---|---|
+| Larkspur, gain | 2.66, 3.16, 3.05 | 2.63, 2.66, 3.30 | 3.02, 3.23, 3.22 | 3.16, 3.04, 2.88 |
+| Its p99 over TCP's | 0.94, 0.42, 0.93 | 1.04, 1.20, 0.39 | 1.05, 0.62, 0.81 | 0.78, 0.91, 0.94 |
+| `large`, gain | 2.24, 2.40, 1.21 | 1.45, 1.73, 2.65 | 2.33, 2.33, 2.47 | 2.76, 3.32, 2.78 |
+| Its p99 over TCP's | 0.20, 0.09, 0.99 | 0.69, 0.29, 0.70 | 0.67, 0.58, 0.41 | 0.58, 0.63, 0.58 |
+| Its percentage on rings | 97.4, 99.0, 97.2 | 96.7, 96.8, 99.2 | 98.7, 99.0, 99.3 | 99.2, 99.5, 99.4 |
+
+Larkspur had 99.7% or more on rings. Its median gain fell by 13% in the first series and 6% in the second. The gain of `large` follows the host's waits, so we draw nothing from it.
 
 ## The tail under migration
 

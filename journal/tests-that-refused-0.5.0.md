@@ -56,3 +56,15 @@ One whole run and one of the shared phase were made at a load of 40 to 90.
 | `Sweeps.OrByAnsweringAPing`, in a run by itself | Not found. It reset a connection although pings were answered, once, and passed 128 repeats | It now counts sweeps in place of 400 ms, which cures only the opposite failure |
 
 The next whole run had the machine to itself. We had raised the channel's layout to version 5, and two scripts that greet the agent by hand still named version 4.
+
+## Failures beside the third group of fixes
+
+| Test | What we found |
+|---|---|
+| `chaos.second_errors`, once in a whole run of b0b93e15 | It failed again in 1 of 419 runs. [`ss --kill` can miss a socket](second-errors-missed-socket.md), with no Nearwire. The test now repeats the kill, and passed 407 runs, which is too few to prove the cure |
+| `departed_partner_hears_nothing_of_death_in_transit`, in the same run | It passed 360 more runs. Reading gave [three races](bugs/resumed_partner_resets_vm_in_transit.md), of which the likeliest and one more are fixed |
+| `chaos`, in a whole run of 65999078 and then six times of six | Our cure for [the third race](bugs/held_up_agent_resets_resumed_partner.md) made errors late. It passed 11 runs of 11 without that cure. Its author had run the fleet's tests and the simulation, but not `chaos` |
+| `differential.static` | [A fix](bugs/distant_sum_in_large_program_goes_astray.md) took its rings, and has been undone |
+| `known_faults_page`, in the run of 65999078 | The page was stale after a merge |
+| `shutdown_and_close_misdirects_read`, once on overloaded cores | A read took another socket's bytes. [A race with that result](bugs/read_asleep_over_notice_takes_next_files_bytes.md) was then forced and fixed. That it was the same one is not proved. The test passed 75 more runs, 50 of them without the fix |
+| `upgrade_spoils_checkpoints` passed once in 587 s, against its usual 66 | Not traced. It may have been building 0.4.0 |

@@ -8,18 +8,12 @@
 from rig.c_client import run
 
 CLIENT = r"""
-#include <spawn.h>
-#include <dirent.h>
 static int l; static struct sockaddr_in at; static volatile int accepted, failed;
 static void* serve(void* u) { for (;;) { int c = accept(l, 0, 0); if (c < 0) __sync_fetch_and_add(&failed, 1), usleep(1000); else __sync_fetch_and_add(&accepted, 1), close(c); } }
-static void* idle(void* u) { pause(); }
 static void start(int n) { pthread_t t; socklen_t z = sizeof at; at = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
   l = socket(AF_INET, SOCK_STREAM|SOCK_CLOEXEC, 0), bind(l, (void*)&at, z), listen(l, 512), getsockname(l, (void*)&at, &z);
   while (n--) pthread_create(&t, 0, serve, 0); usleep(600000); }
-static int burst(void) { static int f[70000]; int n = 0; while ((f[n] = dup(1)) >= 0) ++n; for (int i = 0; i < n; ++i) close(f[i]); return n; }
 static void limit(int a, int b) { close(socket(AF_INET, SOCK_STREAM, 0)); setrlimit(RLIMIT_NOFILE, &(struct rlimit){a, b}); }
-static int rings(int s) { for (int r = 0; r < 500; ++r) { unsigned b = segments(s); for (int i = 0; i < 30; ++i) { char c = 'x'; write(s, &c, 1); if (read(s, &c, 1) != 1) return 0; } if (segments(s) == b || !getenv("LD_PRELOAD")) return 1; usleep(5000); } return 0; }
-static int count(void) { int n = 0; DIR* d = opendir("/proc/self/fd"); while (readdir(d)) ++n; closedir(d); return n; }
 static int test(void) {
   limit(1024, 1024);
   int from = trigger ? 1000 : 900, a = fcntl(1, F_DUPFD, from);
