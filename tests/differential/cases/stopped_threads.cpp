@@ -57,6 +57,11 @@ class StoppedCall {
   void expect_stop() const {
     if (run.state == State::kRings) EXPECT_TRUE(eventually([this] { return is_stopped(); }));
   }
+  void expect_sleep_after_a_step() const {
+    if (run.state != State::kRings) return;
+    EXPECT_TRUE(
+        eventually([this] { return is_stopped() || (shared_->steps > 0 && sleeps(shared_->thread)); }));
+  }
   void resume() { shared_->may_go_on = true; }
   Outcome result() { return resume(), result_.get(); }
 
@@ -65,6 +70,7 @@ class StoppedCall {
     std::atomic<pid_t> thread;
     std::atomic<bool> is_traced;
     std::atomic<bool> is_calling;
+    std::atomic<int> steps;
     std::atomic<bool> is_stopped;
     std::atomic<bool> may_go_on;
   };
@@ -92,10 +98,10 @@ class StoppedCall {
       ptrace(PTRACE_GETREGS, thread, 0, &registers);
       const bool is_entry = static_cast<long>(registers.rax) == -ENOSYS;
       const bool is_wanted = is_entry && static_cast<long>(registers.orig_rax) == number;
-      if (is_wanted && is_step(thread, registers) && --nth == 0) break;
+      if (is_wanted && is_step(thread, registers) && ++shared_->steps == nth) break;
       ptrace(PTRACE_SYSCALL, thread, 0, 0);
     }
-    shared_->is_stopped = nth == 0;
+    shared_->is_stopped = shared_->steps == nth;
     eventually([this] { return shared_->may_go_on.load(); }, 30s);
   }
 
@@ -147,9 +153,16 @@ void expect_write_keeps_its_socket(Replace replace) {
   const Pair other = unix_pair();
   const std::string bytes = pattern(16 << 20);
   writer.start([&, a = a] { return write(a, bytes.data(), bytes.size()); });
-  auto got = std::async(std::launch::async, [b = b] {
+  // A reader that kept up would let the rest go by ring, with no second step. So it holds back until the
+  // stop.
+  writer.expect_sleep_after_a_step();
+  std::string first;
+  while (first.size() < bytes.size() / 4 && !writer.is_stopped())
+    first.append(scratch, std::max<long>(recv(b, scratch, sizeof scratch, MSG_DONTWAIT), 0));
+  writer.expect_stop();
+  auto got = std::async(std::launch::async, [&first, b = b] {
     Outcome end{};
-    return take_rest(b, &end);
+    return first + take_rest(b, &end);
   });
   replace_under(writer, replace, a, other.a, replace == by_dup2);
   EXPECT_GIVES(mask(other.b, kIn, 200), 0);
