@@ -6,6 +6,6 @@
 With 70,000 unread bytes, the error for a crashed host then took 2.6 s in one run, where the product kept its promise of 2 s.
 
 **Fix.** Every made-up segment but the last has 60,000 bytes, which no true peer's has. Crash detection now knows a rebuilt socket by that too.
-[Two kinds of refill](late_map_misdirects_urgent_hand_back.md) still use `send`.
+[A refill with an urgent byte](late_map_misdirects_urgent_hand_back.md) came later, and [that of a send queue](late_map_misdirects_refilled_send_queue.md) still uses `send`.
 
 **Test.** `tests/bugs/networks/late_map_misdirects_large_hand_back.py`, and `tests/fleet/test_crashes.py` for the crash.

@@ -1,11 +1,12 @@
-# A map that comes in a hand-back with an urgent byte gives its bytes to the peer
+# A map that came in a hand-back with an urgent byte gave its bytes to the peer
 
-This bug is open.
+**Found by.** A model, as what [the fix for large hand-backs](late_map_misdirects_large_hand_back.md) left.
 
-**Found by.** A model, as what [the fix for large hand-backs](late_map_misdirects_large_hand_back.md) leaves.
+**How it showed.** The client read its own request, whose last byte was urgent.
 
-**Cause.** The agent still refills a socket by `send` beside an urgent byte. By reading, it also does so for a send queue, where made-up segments are dropped, and if the machine's first map is made at that very moment.
+**Cause.** The agent refilled the receive queue by `send` on each side of an urgent byte, and a map's program gets every `send`.
 
-**Attempts.** None was built. An urgent byte would take up to three short segments, which crash detection could not tell from a peer's. No segment can refill a send queue.
+**Fix.** While the machine has a socket map, those bytes come in made-up segments too, and the one that holds the urgent byte points to it.
+So there are as many segments as without it, and crash detection needs no change. [A send queue](late_map_misdirects_refilled_send_queue.md) is still refilled by `send`.
 
-**Test.** `tests/bugs/networks/late_map_misdirects_urgent_hand_back.py` is expected to fail.
+**Test.** `tests/bugs/networks/late_map_misdirects_urgent_hand_back.py`, and `KeepsUrgentDataInAnySegment` in `tests/sockets/hand_back_test.cpp` for the byte's place.

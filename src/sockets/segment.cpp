@@ -39,7 +39,7 @@ uint16_t checksum(const Flow& flow, const Bytes& tcp) {
   return internet_checksum(std::as_bytes(std::span(covered)), IPPROTO_TCP + tcp.size());
 }
 
-Bytes tcp_part(const Flow& flow, const Segment& segment, std::string_view payload = {}) {
+Bytes tcp_part(const Flow& flow, const Segment& segment, Payload payload = {}) {
   const bool urgent = (segment.flags & Segment::kUrgent) != 0;
   tcphdr header{};
   header.th_sport = htons(flow.local.port);
@@ -50,10 +50,14 @@ Bytes tcp_part(const Flow& flow, const Segment& segment, std::string_view payloa
   header.th_flags = segment.flags;
   header.th_win = htons(segment.window);
   header.th_urp = htons(urgent ? 1 : 0);
+  if (payload.urgent_offset < payload.bytes.size()) {
+    header.th_flags |= Segment::kUrgent;
+    header.th_urp = htons(payload.urgent_offset + 1);
+  }
   Bytes bytes;
   append(bytes, &header, sizeof header);
   if (urgent || segment.has_filler) bytes.push_back(segment.urgent_byte);
-  if (!payload.empty()) append(bytes, payload.data(), payload.size());
+  if (!payload.bytes.empty()) append(bytes, payload.bytes.data(), payload.bytes.size());
   header.th_sum = checksum(flow, bytes);
   std::memcpy(bytes.data(), &header, sizeof header);
   return bytes;
@@ -103,8 +107,7 @@ base::Descriptor open_steered(int family, const Steering& steering) {
   return raw;
 }
 
-Bytes whole_packet(const Flow& flow, const Segment& segment, uint8_t service = 0,
-                   std::string_view payload = {}) {
+Bytes whole_packet(const Flow& flow, const Segment& segment, uint8_t service = 0, Payload payload = {}) {
   const Bytes tcp = tcp_part(flow, segment, payload);
   Bytes packet = ip_header(flow, tcp.size(), service & ~IPTOS_ECN_MASK);
   append(packet, tcp.data(), tcp.size());
@@ -139,7 +142,7 @@ Bytes route_from(const Address& source, uint32_t interface) {
   return control_message(IPPROTO_IPV6, IPV6_PKTINFO, info);
 }
 
-void send_by_ipv6(const Flow& flow, const Segment& segment, int device, std::string_view payload) {
+void send_by_ipv6(const Flow& flow, const Segment& segment, int device, Payload payload) {
   const base::Descriptor raw = open_raw(AF_INET6, IPPROTO_TCP);
   set_option(raw.get(), SOL_SOCKET, SO_MARK, Injector::kMark);
   set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, device);
@@ -157,13 +160,13 @@ Injector::Injector(int family) : socket_(open_raw(family)) {
 }
 
 // The kernel makes a link-local header only for a given link.
-void Injector::send(const Flow& flow, const Segment& segment, std::string_view payload) const {
+void Injector::send(const Flow& flow, const Segment& segment, Payload payload) const {
   if (!flow.local.address.is_v4() && !flow.local.address.is_link_local())
     return send_by_ipv6(flow, segment, 0, payload);
   send_packet(socket_.get(), flow, whole_packet(flow, segment, 0, payload));
 }
 
-void deliver_from_peer(const Flow& flow, const Segment& segment, int device, std::string_view payload) {
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device, Payload payload) {
   if (flow.local.address.is_v4()) return Injector(AF_INET).send(flow, segment, payload);
   send_by_ipv6(flow, segment, device, payload);
 }

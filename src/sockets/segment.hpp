@@ -30,6 +30,12 @@ struct Segment {
   bool has_filler = false;  // a payload of one byte that means nothing
 };
 
+// The bytes of a segment that has no kUrgent of its own.
+struct Payload {
+  std::string_view bytes;
+  size_t urgent_offset = std::string_view::npos;  // none is urgent if this is past the end
+};
+
 // What chooses the route of a socket's packets, besides its addresses.
 struct Steering {
   uint32_t interface = 0;  // the one that it is bound to
@@ -49,7 +55,7 @@ class Injector {
   explicit Injector(int family);
 
   // Sends `segment` from `flow.local` to `flow.remote`.
-  void send(const Flow& flow, const Segment& segment, std::string_view payload = {}) const;
+  void send(const Flow& flow, const Segment& segment, Payload payload = {}) const;
 
   // Finds out whether `flow.remote`'s socket has lost its peer, and if so resets it. The socket answers a
   // stray SYN with an acknowledgement (RFC 5961), which a living peer ignores and any other kernel at that
@@ -65,7 +71,7 @@ inline constexpr uint32_t kLargestPayload = 60'000;
 
 // As Injector::send, for a segment that a socket of the calling thread's namespace is to take as its peer's.
 // `device` is the socket's SO_BINDTOIFINDEX.
-void deliver_from_peer(const Flow& flow, const Segment& segment, int device, std::string_view payload = {});
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device, Payload payload = {});
 
 // An Injector for each address family, made in the calling thread's network namespace when it is first
 // needed.

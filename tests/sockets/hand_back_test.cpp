@@ -1,5 +1,6 @@
 #include "agent/repair/hand_back.hpp"
 
+#include <bpf/bpf.h>
 #include <linux/sockios.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -221,6 +222,28 @@ TEST_P(HandBack, KeepsUrgentData) {
   hand_back(ours, "_");
   EXPECT_EQ(recv(ours, &urgent, 1, MSG_OOB), -1);
   EXPECT_EQ(take(ours, 3), "_ab");
+  EXPECT_EQ(query(ours, SIOCATMARK), 1);
+  EXPECT_EQ(take(ours, 1), "c");
+}
+
+// While the machine has a socket map, the bytes come back in segments of 60,000.
+TEST_P(HandBack, KeepsUrgentDataInAnySegment) {
+  const base::Descriptor map(bpf_map_create(BPF_MAP_TYPE_SOCKMAP, nullptr, 4, 4, 1, nullptr));
+  ASSERT_TRUE(map);
+  put(peer, "!", MSG_OOB);
+  put(peer, "c");
+  sent_and_taken(peer);
+  hand_back(ours, "a");
+  size_t before = 1;
+  for (const size_t mark : {59'998, 59'999, 60'000, 60'001, 130'000}) {
+    hand_back(ours, std::string(mark - std::exchange(before, mark), 'a'));
+    char urgent = 0;
+    const bool is_unread = mark <= 60'000;
+    EXPECT_EQ(recv(ours, &urgent, 1, MSG_OOB | (mark < 60'000 ? MSG_PEEK : 0)), is_unread ? 1 : -1);
+    EXPECT_EQ(urgent, is_unread ? '!' : 0);
+    EXPECT_EQ(query(ours, SIOCINQ), mark);
+  }
+  EXPECT_EQ(take(ours, before), std::string(before, 'a'));
   EXPECT_EQ(query(ours, SIOCATMARK), 1);
   EXPECT_EQ(take(ours, 1), "c");
 }

@@ -8,6 +8,7 @@ No cure here is in the product. Each entry has the results.
 | `by_descriptor.sh` | Passing the library to the next program as an open file | [The uninstall](../../bugs/uninstall_outlasts_held_start.md) |
 | `maps.py` | Watching for a late map, and keeping one out | [A late map](../../bugs/late_map_sends_bytes_round_ring.md) |
 | | A map that feeds a reset socket | [Added bytes](../../added-and-dropped-bytes.md) |
+| `own_map.patch` | Holding a socket in a map of the agent's own while its send queue is refilled | [A map in a hand-back](../../bugs/late_map_misdirects_refilled_send_queue.md) |
 | `unannounced.py` | A longer wait for a missing VM, and an earlier announcement | [The unannounced VM](../../bugs/unannounced_vm_is_reset_in_a_pause.md) |
 | `idle_mesh.py` | What the look for stalled readers costs the agent | [Keepalive](../../bugs/keepalive_ends_request_to_paused_peer.md) |
 

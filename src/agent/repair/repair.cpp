@@ -237,40 +237,47 @@ class Builder {
   }
 
   void restore_received() {
-    std::string_view bytes = image_.received;
+    const std::string_view bytes = image_.received;
+    const size_t mark = image_.urgent && !urgent_was_refused() ? image_.urgent->offset : bytes.npos;
     set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE);
-    if (image_.urgent && !urgent_was_refused()) {
-      write(bytes.substr(0, image_.urgent->offset));
-      restore_urgent(bytes[image_.urgent->offset], image_.urgent->unread);
-      bytes.remove_prefix(image_.urgent->offset + 1);
+    if (needs_segment(bytes)) {
+      receive(bytes, mark);
+    } else if (mark == bytes.npos) {
+      write(bytes);
+    } else {
+      write(bytes.substr(0, mark));
+      receive_one({.flags = Segment::kUrgent | Segment::kAck, .urgent_byte = bytes[mark]});
+      write(bytes.substr(mark + 1));
     }
-    needs_segment(bytes) ? receive(bytes) : write(bytes);
+    if (char byte = 0; mark != bytes.npos && !image_.urgent->unread)
+      recv(socket_, &byte, 1, MSG_OOB | MSG_DONTWAIT);
     if (restore_windows() != received_end_) throw SegmentTaken();
     if (image_.fin_received && by_segments_) restore_fin();
   }
 
   // A map can take the socket at any moment, and its program could give a `write` to the peer.
   [[nodiscard]] bool needs_segment(std::string_view bytes) const {
-    return with_bytes_ && !image_.urgent && !bytes.empty() && machine_may_have_socket_map();
+    return with_bytes_ && !bytes.empty() && machine_may_have_socket_map();
   }
 
-  void receive(std::string_view bytes) {
+  // The urgent byte is at `mark`, if that is among the bytes.
+  void receive(std::string_view bytes, size_t mark) {
     for (size_t at = 0; at < bytes.size(); at += kLargestPayload) {
-      receive_piece(bytes.substr(at, kLargestPayload));
+      receive_piece({bytes.substr(at, kLargestPayload), mark >= at ? mark - at : bytes.npos});
       if (get_option<tcp_info>(socket_, IPPROTO_TCP, TCP_INFO).tcpi_data_segs_in != 1 + at / kLargestPayload)
         throw SegmentTaken();
     }
     acknowledge_now();
   }
 
-  void receive_piece(std::string_view bytes) {
+  void receive_piece(Payload piece) {
     const uint32_t first = restore_windows();
     auto window = get_option<tcp_repair_window>(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW);
     window.rcv_wnd += kLargestPayload;
     set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
     inject(
         {.flags = Segment::kAck, .sequence = first, .acknowledged = image_.outgoing_start},
-        [&] { return end_of(socket_, TCP_RECV_QUEUE) != first; }, bytes);
+        [&] { return end_of(socket_, TCP_RECV_QUEUE) != first; }, piece);
   }
 
   void restore_fin() {
@@ -289,11 +296,6 @@ class Builder {
     set_tcp(socket_, TCP_QUICKACK, kThisOnce);
     // If it had gone already, the window would stay moved, and the peer's keepalives would get no answer.
     restore_windows();
-  }
-
-  void restore_urgent(char byte, bool unread) {
-    receive_one({.flags = Segment::kUrgent | Segment::kAck, .urgent_byte = byte});
-    if (!unread) recv(socket_, &byte, 1, MSG_OOB | MSG_DONTWAIT);
   }
 
   // For a segment that takes the next sequence number.
@@ -332,20 +334,20 @@ class Builder {
 
   // The kernel as a rule handles the segment before the call returns, but may defer it under load.
   template <typename Condition>
-  void inject(Segment segment, const Condition& arrived, std::string_view payload = {}) {
+  void inject(Segment segment, const Condition& arrived, Payload payload = {}) {
     segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.send_scale, UINT16_MAX);
     try {
       deliver_from_peer(flow_.reversed(), segment, get_option(socket_, SOL_SOCKET, SO_BINDTOIFINDEX),
                         payload);
     } catch (const std::system_error&) {
-      payload.empty() ? throw SegmentLost() : throw BytesLost();
+      payload.bytes.empty() ? throw SegmentLost() : throw BytesLost();
     }
     const int most_ms = !image_.urgent && LossyNamespaces<SegmentLost>::has(socket_)
                             ? kHopelessSegmentMilliseconds
                             : kSegmentMilliseconds;
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
-      if (payload.empty() && waited_ms == most_ms) throw SegmentLost();
-      if (!payload.empty() && waited_ms == kPayloadMilliseconds) throw BytesLost();
+      if (payload.bytes.empty() && waited_ms == most_ms) throw SegmentLost();
+      if (!payload.bytes.empty() && waited_ms == kPayloadMilliseconds) throw BytesLost();
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
