@@ -87,3 +87,19 @@ def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_c
     assert machine.shell(f"kill -0 {supervisor}", check=False).returncode != 0
     client.assert_running()
     client.finish()
+
+
+def test_a_service_that_starts_during_a_removal_does_not_bring_the_agent_back(machine):
+    machine.shell(INSTALL)
+    unit = "[Unit]\nStartLimitIntervalSec=0\n[Service]\nType=oneshot\nExecStart=/bin/true\n"
+    run(*machine.inside("tee", "/etc/systemd/system/job.service"), input=unit)
+    drop_ins = "/etc/systemd/system/job.service.d"
+    machine.shell(f"mkdir {drop_ins}; ln -s /usr/share/nearwire/nearwire.conf {drop_ins}/")
+    # The service starts in the step that waits, which comes after the agent has been stopped.
+    step = "/usr/share/nearwire/retire-library"
+    machine.shell(f"sed -i 's|^sleep 2$|systemctl start job; touch /run/started; &|' {step}")
+    machine.shell("systemctl daemon-reload; systemctl is-active nearwire")
+    machine.shell("apt-get remove --yes nearwire; test -e /run/started")
+    assert machine.unit("ActiveState") == "inactive"
+    machine.shell(INSTALL)
+    assert machine.unit("ActiveState") == "active"
