@@ -90,6 +90,23 @@ TEST(SecondFault, AVmsTalkWithItsNewNeighbourDoesNotHideItsLastHostsCrash) {
   }
 }
 
+TEST(SecondFault, AnArrivedVmsOldPacketsShowAQueueHoweverLateItArrives) {
+  for (Time arrival{}; arrival < 2s; arrival += 50ms) {
+    Simulation fleet(2, 2, test_seed(), kSockets);
+    const size_t socket = fleet.connect(0, 3);
+    const size_t moved = fleet.run_of(1);
+    fleet.connect(1, 0, Traffic::kDatagrams);
+    fleet.run(1s);
+    fleet.machines[0].queue_in = 3s;
+    fleet.run(arrival);
+    fleet.depart(1, 1);
+    fleet.runs[moved].host = 0;
+    fleet.arrive(moved, 0);
+    fleet.run(8s);
+    EXPECT_TRUE(fleet.sockets[socket].open()) << arrival.count();
+  }
+}
+
 // The hosts stand in a row, and each reaches only its neighbours.
 TEST(SecondFault, NewsCrossesAnyNumberOfHosts) {
   Simulation fleet(5, 1, test_seed(), kSockets);

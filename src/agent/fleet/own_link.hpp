@@ -27,6 +27,10 @@ class OwnLink {
   // Queues keep their order, so none still holds a packet from before then.
   [[nodiscard]] bool has_drained(Time time) const { return round_trip_ > time; }
   [[nodiscard]] bool seems_cut(Time now) const { return is_unanswered(now) && traffic_ < now - kHeartbeat; }
+  // A queue stops the answers too, and its traffic is listened for only once they have been missed.
+  [[nodiscard]] bool is_surely_cut(Time now) const {
+    return now - std::max(round_trip_, traffic_) > kShortCut;
+  }
   [[nodiscard]] Time answered_since(Time now) const {
     return now - round_trip_ > kPressingAt ? now : reconnected_;
   }

@@ -19,7 +19,7 @@ void Node::note_overtaking(const Resident& vm, Time now) {
         known->record.host.endpoint == self_.endpoint)
       continue;
     if (membership_.link.lag() >= kHeartbeat ||
-        (known->standing() == Standing::kRunning && !membership_.link.is_unanswered(now)))
+        (known->standing() == Standing::kRunning && !membership_.link.is_surely_cut(now)))
       overtakers_[key] = now;
   }
 }
