@@ -9,6 +9,7 @@
 // A `restore` stands for `create` and `start`. moving.hpp has what it and `checkpoint` do besides.
 //
 // Whatever goes wrong there, the real runtime is still called, and the container runs on plain TCP.
+#include <algorithm>
 #include <cstdlib>
 #include <regex>
 #include <sstream>
@@ -38,7 +39,10 @@ bool may_keep_containers_out() {
   const std::regex concerned(R"(^\W*container|by.?default)", std::regex::icase);
   const std::regex harmless(R"(\s*((containers\.)?by_default\s*=\s*true|\[\s*containers\s*\])?\s*)");
   bool is_in_table = false;
-  std::istringstream lines(base::read_file(file.empty() ? agent::kDefaultConfigFile : file));
+  std::string text = base::read_file(file.empty() ? agent::kDefaultConfigFile : file);
+  if (text.find('\0') != std::string::npos) return true;  // UTF-16, in which no word would match
+  std::ranges::replace(text, '\r', '\n');
+  std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     line = line.substr(0, line.find('#'));
     const bool is_concerned = std::regex_search(line, concerned);

@@ -221,8 +221,11 @@ void apply_table(Settings& settings, const toml::table& table, const std::string
 }
 
 void apply_file(Settings& settings, const std::string& file) {
+  const std::string content = base::read_file(file);
+  if (content.find('\0') != std::string::npos)
+    base::fail("{} has null bytes, as UTF-16 does: save it as UTF-8", file);
   try {
-    apply_table(settings, toml::parse(base::read_file(file)), "", file);
+    apply_table(settings, toml::parse(content), "", file);
   } catch (const toml::parse_error& error) {
     base::fail("{}:{}: {}", file, error.source().begin.line, error.description());
   }
