@@ -2,10 +2,11 @@
 
 **Found by.** A model, as a lead.
 
-**How it shows.** Under `ulimit -n 200`, the reason is `not_under_nearwire`.
+**How it showed.** Under `ulimit -n 200`, the reason is `not_under_nearwire`.
 
 **Cause.** The guest takes no descriptor under such a limit, so it has no session in which to give its reason.
 
-**Not fixed.** No cure has been built. The agent would have to find the socket's holder, and read its limit and mappings.
+**Fix.** `ss` already searches `/proc` for forked children. It now also looks at the processes whose hard limit is too low. The script used to ask the agent, which still
+cannot tell. It now runs `ss`, and demands the right reason.
 
-**Test.** `tests/bugs/monitoring/ss_misses_low_descriptor_limit.py`, which is expected to fail.
+**Test.** `tests/bugs/monitoring/ss_misses_low_descriptor_limit.py`

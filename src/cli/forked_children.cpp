@@ -1,6 +1,7 @@
 #include "cli/forked_children.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <map>
 #include <sstream>
@@ -31,11 +32,19 @@ bool has_guest_without_mailbox(const agent::Process& process) {
   return (has("/libnearwire.so") || has("/nearwire-loader")) && !has(wire::kMailboxName);
 }
 
-void set_reason(json& connection, std::string_view prefix) {
-  const agent::CauseText& text = text_of(Cause::kLittleTraffic);
+// Then a guest takes no descriptor (guest/sys/descriptors.cpp), and so has no session.
+bool has_low_limit(const agent::Process& process) {
+  constexpr rlim_t kLeastLimit = 256;
+  rlimit limits{};
+  return prlimit(process.pid(), RLIMIT_NOFILE, nullptr, &limits) == 0 && limits.rlim_max < kLeastLimit;
+}
+
+void set_reason(json& connection, std::string_view prefix, bool is_limited) {
+  const agent::CauseText& text = text_of(is_limited ? Cause::kDescriptors : Cause::kLittleTraffic);
   connection["reason_code"] = text.code;
-  connection["reason"] =
-      fmt::format("{}{}: a forked child, which has not called the agent", prefix, text.words);
+  connection["reason"] = fmt::format(
+      "{}{}: {}", prefix, text.words,
+      is_limited ? "its limit on open files is too low" : "a forked child, which has not called the agent");
 }
 
 }  // namespace
@@ -58,17 +67,18 @@ void explain_forked_children(json& connections) {
   if (by_file.empty()) return;
   for (const agent::Numbered& entry : agent::all_processes()) {
     const agent::Process process(entry.number);
-    if (!has_only_forked(process)) continue;
+    const bool is_limited = has_low_limit(process);
+    if (!is_limited && !has_only_forked(process)) continue;
     std::vector<json*> held;
     process.each_descriptor([&](int, std::string_view file) {
       if (const auto found = by_file.find(file); found != by_file.end()) held.push_back(found->second);
     });
     if (held.empty() || !has_guest_without_mailbox(process)) continue;
     for (json* each : held) {
-      set_reason(*each, "");
+      set_reason(*each, "", is_limited);
       (*each)["pid"] = entry.number;
       const auto peer = peers.find({each->at("host"), each->at("local"), each->at("remote")});
-      if (peer != peers.end()) set_reason(*peer->second, "peer: ");
+      if (peer != peers.end()) set_reason(*peer->second, "peer: ", is_limited);
     }
   }
 }

@@ -1,6 +1,7 @@
 // A forked child calls the agent only once a connection is worth rings, since a session would cost a short
-// one too much. Until then the agent takes it for a program outside Nearwire. The command can afford a search
-// of /proc, as the agent's loop cannot.
+// one too much. Until then the agent takes it for a program outside Nearwire, as it does one whose limit on
+// open files leaves no room for a session. The command can afford a search of /proc, as the agent's loop
+// cannot.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -84,11 +84,18 @@ json combined_connections(const std::vector<std::filesystem::path>& state_folder
 void visit_connections(const std::vector<std::filesystem::path>& state_folders, const json& status,
                        const std::vector<std::string>& only_vms, const std::function<void(json&)>& visit) {
   std::set<std::string> unseen(only_vms.begin(), only_vms.end());
+  std::set<std::string> present;
+  for (const json& host : status.at("hosts")) {
+    for (const json& vm : host.value("vms", json::array())) {
+      if (vm.value("state", "") == "present") present.insert(vm.at("name").get<std::string>());
+    }
+  }
   for (size_t i = 0; i < state_folders.size(); ++i) {
     const json& host = status.at("hosts").at(i);
     std::vector<std::string> names;
     for (const json& vm : host.value("vms", json::array())) {
       const std::string name = vm.at("name");
+      if (vm.value("state", "") == "departed" && present.contains(name)) continue;
       if (only_vms.empty() || std::ranges::count(only_vms, name) != 0) names.push_back(name);
       unseen.erase(name);
     }

@@ -119,7 +119,7 @@ void Local::act(to_local::AnswerTaker& message) {
 }
 
 void Local::act(to_local::ExpectUnmetGuests& /*message*/, Site& site) {
-  site.may_have_unmet_guests = true;
+  site.may_have_unmet_guests = site.needs_survey = true;
 }
 
 void Local::act(to_local::AwaitStragglers& message, Site& site) {

@@ -32,6 +32,9 @@ class Local : Session::Handler {
   void announce_stop(std::chrono::seconds grace);
   Homes& homes() { return homes_; }
   sockets::HandBackService& hand_backs() { return hand_backs_; }
+  // An arrival has no time for this, so a report does it. False if there is no need. Otherwise it calls
+  // `done` when it has looked, or after a while if the VM is slow.
+  bool look_for_idle_guests(VmId vm, std::function<void()> done);
   // For reports.
   [[nodiscard]] const Site& site(VmId vm) const { return *sites_.at(vm); }
 

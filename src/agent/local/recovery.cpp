@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <asio/steady_timer.hpp>
 #include <list>
 #include <mutex>
 
@@ -29,6 +30,7 @@ Outcome outcome_of(Sealed sealed) {
 }
 
 void note_idle_guests(Site& site, const Survey& found) {
+  site.needs_survey = false;
   for (const FoundGuest& guest : found.guests) site.idle_guests.add(guest.task, guest.bell);
 }
 
@@ -80,6 +82,28 @@ void Local::act(to_local::SealOrphans& message, Site& site) {
                      *found = {};  // the agent may map nothing of a VM whose departure it confirms
                      broker_(to_broker::OrphansSealed{message.vm, message.ticket, outcome_of(sealed.get())});
                    });
+}
+
+bool Local::look_for_idle_guests(VmId vm, std::function<void()> done) {
+  Site& site = *sites_.at(vm);
+  if (!std::exchange(site.needs_survey, false)) return false;
+  auto patience = std::make_shared<asio::steady_timer>(rota_.loop(), std::chrono::seconds(3));
+  patience->async_wait([done = std::move(done)](std::error_code) { done(); });
+  const auto look = [netns = site.netns->inode, closings = site.closings] {
+    std::map<pid_t, IdleGuests::Bell> bells;
+    for (const FoundGuest& guest : survey(Residents(netns), 0, closings).guests)
+      bells[guest.task] = guest.bell;
+    return bells;
+  };
+  site.errands.add(look, [this, vm, patience](auto found) {
+    patience->cancel();
+    if (!sites_.contains(vm)) return;
+    Site& same = *sites_.at(vm);
+    auto bells = found.get();
+    for (const auto& session : same.sessions) bells.erase(session->process().pid());
+    for (const auto& [pid, bell] : bells) same.idle_guests.add(pid, bell);
+  });
+  return true;
 }
 
 // Each step waits for all VMs, since a channel has two ends, but not for long. Nothing else is waiting yet.

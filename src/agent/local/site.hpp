@@ -37,6 +37,7 @@ struct Site {
   std::set<std::shared_ptr<Session>> sessions;
   IdleGuests idle_guests;
   bool may_have_unmet_guests = false;
+  bool needs_survey = false;      // for `idle_guests` to be whole
   std::vector<pid_t> stragglers;  // of a removed VM. Only the last is watched
   pid_t newest_known_task = 0;    // when those were listed
   asio::posix::stream_descriptor stragglers_end;

@@ -132,8 +132,25 @@ void TrafficMeter::catch_up(std::function<void()> done, bool is_asked) {
 }
 
 void TrafficMeter::list(const std::string& vm, Listener listener) {
-  if (!list_if_prompt(vm, std::move(listener)))
+  const auto member = registry_.members().find(vm);
+  const bool is_away =
+      member != registry_.members().end() && member->second->is_away() && member->second->netns;
+  if (!(is_away ? list_departed(*member->second, std::move(listener))
+                : list_if_prompt(vm, std::move(listener))))
     base::fail("{} is slow to list its sockets: a program in it may be waiting for a page", vm);
+}
+
+// The gauge lasts only as long as its readings, so that it keeps no hold on the namespace.
+bool TrafficMeter::list_departed(const Vm& vm, Listener listener) {
+  std::erase_if(departed_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Gauge> gauge = departed_[vm.id].lock();
+  if (!gauge) {
+    departed_[vm.id] = gauge = std::make_shared<Gauge>(
+        Gauge{vm.spec, vm.netns_cookie, sockets::TrafficReader(vm.netns->descriptor.get()), true});
+  }
+  if (gauge->listeners.size() >= kMostListeners) return false;
+  request(gauge, Scope::kAll, std::move(listener));
+  return true;
 }
 
 bool TrafficMeter::list_if_prompt(const std::string& vm, Listener listener) {
@@ -187,9 +204,8 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
 
 const Vm* TrafficMeter::if_here(const Gauge& gauge) const {
   const auto found = registry_.members().find(gauge.vm.name);
-  return found != registry_.members().end() && found->second->is_here() && found->second->netns
-             ? found->second
-             : nullptr;
+  if (found == registry_.members().end() || !found->second->netns) return nullptr;
+  return found->second->is_here() || gauge.only_lists ? found->second : nullptr;
 }
 
 void TrafficMeter::take_step() {
@@ -229,6 +245,7 @@ void TrafficMeter::explain_some(Tally& tally) try {
 void TrafficMeter::finish(Tally& tally) {
   Gauge& gauge = *tally.gauge;
   tally.bytes[Cause::kUnseen] += tally.traffic.unseen.bytes;
+  if (gauge.only_lists) tally.bytes.clear();
   uint64_t sum = 0;
   for (const auto& [cause, amount] : tally.bytes) {
     totals_.add_tcp_by_cause(gauge.vm.name, static_cast<size_t>(cause), amount);

@@ -22,9 +22,9 @@ class TrafficMeter {
   // Calls `done` when the totals are up to date, or after a moment if some VM is slow to be read.
   // On a host with very many sockets it calls it at once, and brings only the stalest VMs up to date.
   void catch_up(std::function<void()> done, bool is_asked = true);
-  // Shows `listener` all the VM's connections, or none if it is not here. Throws if too many wait already.
+  // Shows `listener` all the VM's connections, even if it has departed. Throws if too many wait already.
   void list(const std::string& vm, Listener listener);
-  // The same, but it returns false where that would throw.
+  // The same, but it shows none of a departed VM, and returns false where that would throw.
   bool list_if_prompt(const std::string& vm, Listener listener);
 
   // Counts that rise for as long as a VM stays here.
@@ -41,6 +41,7 @@ class TrafficMeter {
     control::VmSpec vm;
     uint64_t netns_cookie;
     sockets::TrafficReader reader;
+    bool only_lists = false;  // the VM has departed, and another host may be counting its bytes
     bool busy = false;
     Clock::duration cost{};  // the CPU time of the last reading
     Clock::time_point read_at{};
@@ -66,6 +67,7 @@ class TrafficMeter {
 
   void read_periodically();
   void match_registry();
+  bool list_departed(const Vm& vm, Listener listener);
   void request(const std::shared_ptr<Gauge>& gauge, sockets::TrafficReader::Scope scope,
                Listener listener = {});
   void begin_reading(const std::shared_ptr<Gauge>& gauge);
@@ -75,6 +77,7 @@ class TrafficMeter {
   void read_stalest();
   void explain_some(Tally& tally);
   void finish(Tally& tally);
+  // A gauge that only lists counts a departed VM as here.
   [[nodiscard]] const Vm* if_here(const Gauge& gauge) const;
 
   asio::io_context& loop_;
@@ -93,6 +96,7 @@ class TrafficMeter {
   bool has_matched_ = false;
   std::string read_last_;  // the VM whose turn came last
   std::map<std::string, std::shared_ptr<Gauge>> gauges_;
+  std::map<VmId, std::weak_ptr<Gauge>> departed_;
 };
 
 }  // namespace nearwire::agent

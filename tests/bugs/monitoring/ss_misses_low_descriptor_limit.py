@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a program's hard limit on open files is under 256, `ss` gives the reason `not_under_nearwire` in place of `descriptors`.
-# Harm: operations
-# Rank: 70
+# Status: fixed
 """A client runs under Nearwire with `ulimit -n 200`, and so stays on TCP. `ss` must name that cause.
 
 `control` has a limit of 1024, and gets rings.
 """
+
+import json
 
 from rig.namespaces import ASK, CONTROL, ECHO, NEARWIRE, PYTHON, main, need
 
@@ -22,9 +21,9 @@ def case(rig):
     need(ask.is_talking(), "no traffic")
     if CONTROL:
         host.wait_for_rings()
-    [listed] = host.call("connections", name="web")
+    [listed] = json.loads(host.ask("ss", "web", "--json").stdout)
     print(listed)
-    return listed.get("reason_code") != "not_under_nearwire"
+    return listed["reason_code"] == ("" if CONTROL else "descriptors")
 
 
 main(case)

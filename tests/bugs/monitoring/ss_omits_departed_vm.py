@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `ss` lists no connection of a VM that has departed.
-# Harm: operations
-# Rank: 30
+# Status: fixed
 """A VM departs and runs on. `ss` should list its connection, with the reason `migrating`.
 
 `control` leaves the departure out.
