@@ -6,6 +6,7 @@
 
 **Cause.** The first host keeps its grant, and cannot tell whether that or the checkpoint's tenant is the later.
 
-**Not fixed.** No cure has been built. To prefer the checkpoint would let an old backup undo the operator, so the two need an order that holds between hosts.
+**Fix.** To prefer the checkpoint would let an old backup undo the operator. So each grant has a stamp, which travels with the checkpoint. It is the time of day, or else just above the container's last stamp.
+A checkpoint with a later stamp replaces the grant. Any other conflict still gives a tenant of its own.
 
 **Test.** `tests/bugs/isolation/return_loses_later_tenant.py`

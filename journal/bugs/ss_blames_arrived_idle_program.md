@@ -2,10 +2,10 @@
 
 **Found by.** A tester, a model.
 
-**How it shows.** After a migration, `ss` gives `not_under_nearwire` for a program that has been on rings and is idle.
+**How it showed.** After a migration, `ss` gives `not_under_nearwire` for a program that has been on rings and is idle.
 
 **Cause.** The agent does not survey a VM that arrives, so it does not know that VM's idle guests.
 
-**Not fixed.** No cure has been built.
+**Fix.** The first listing of such a VM surveys it, so the arrival itself costs no more.
 
-**Test.** `tests/bugs/monitoring/ss_blames_arrived_idle_program.py`, which is expected to fail.
+**Test.** `tests/bugs/monitoring/ss_blames_arrived_idle_program.py`

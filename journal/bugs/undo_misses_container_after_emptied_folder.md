@@ -6,6 +6,6 @@
 
 **Cause.** The agent never writes lost enrolments back, and a named namespace does not show whether its container still runs.
 
-**Not fixed.** No cure has been built. `vm add` or a restart registers the container.
+**Fix.** An enrolment has its container's first process. While that is in the namespace, the container has not ended.
 
 **Test.** `tests/bugs/containers/undo_misses_container_after_emptied_folder.py`

@@ -121,8 +121,8 @@ std::optional<Enrolment> Enrolments::find_or_recall(const std::string& holder) {
 }
 
 // For a change that leaves the VM as it is. An agent that misses it reads the files when it starts.
-void Enrolments::note_with_agent(const Enrolment& enrolment) const try {
-  tell("note_enrolments", enrolment);
+void Enrolments::note_with_agent(const Enrolment& enrolment, const std::string& command) const try {
+  tell(command, enrolment);
 } catch (const std::runtime_error&) {
   // It is not running, or is of an earlier release.
 }
@@ -291,7 +291,9 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
                       chosen.alias.empty() ? vm.name : chosen.alias.substr(0, kLongestStem),
                       chosen.tenant,
                       chosen.is_infra,
-                      chosen.brings_order};
+                      chosen.brings_order,
+                      chosen.order_stamp,
+                      chosen.pid};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
     return each.netns_cookie == cookie && each.network.empty();
@@ -302,7 +304,11 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
       std::ranges::any_of(all_, [&](const Enrolment& each) { return is_others(each) && each.chose_tenant; });
   // A container that has lost all its networks takes the next one's tenant, unless it has chosen its own.
   const bool is_reconnected = !network.empty() && first != all_.end() && first->vm.addresses.empty();
-  const bool gives_tenant = is_reconnected ? !has_chosen : chosen.tenant && is_first_container;
+  // A pod's infra container comes first, but chooses nothing for the others.
+  const bool is_first_to_choose = !has_chosen && std::ranges::none_of(all_, [&](const Enrolment& each) {
+    return is_others(each) && each.runs_programs();
+  });
+  const bool gives_tenant = is_reconnected ? !has_chosen : chosen.tenant && is_first_to_choose;
   const bool changes_tenant = gives_tenant && set_tenant(cookie, vm.tenant);
   const bool changes_name =
       chosen.name && is_first_container && std::ranges::any_of(all_, [&](const Enrolment& each) {
@@ -314,6 +320,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     enrolment.joined = true;
     enrolment.vm = first->vm;
     enrolment.vm.netns = vm.netns;
+    if (enrolment.vm.tenant != vm.tenant) enrolment.order_stamp = 0;
     // A container that comes after the plugin may have networks without it. One that joins another could
     // bring addresses that the other has given itself.
     const bool brings = !network.empty() || (is_first_container && vm.tenant == first->vm.tenant);
@@ -334,11 +341,18 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     // It makes no VM, and only holds the tenant for any that comes later.
     if (chosen.only_joins || (vm.addresses.empty() && network.empty())) {
       enrolment.addresses = enrolment.vm.addresses = {};
-      return store(all_.emplace_back(enrolment));
+      store(all_.emplace_back(enrolment));
+      return note_with_agent(enrolment, "note_choice");
     }
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);
+  if (changes_tenant && !is_first_container && !is_reconnected) {
+    // The infra container's path outlasts this one's. A pod with no address has no VM.
+    const auto infra = std::ranges::find_if(all_, is_others);
+    if (infra->vm.addresses.empty()) return note_with_agent(enrolment, "note_choice");
+    return void(tell("add", *infra, {{"incarnation", chosen.incarnation}}));
+  }
   if (!enrolment.joined || !enrolment.addresses.empty() || changes_vm)
     return void(
         tell("add", enrolment, {{"incarnation", !enrolment.joined || changes_vm ? chosen.incarnation : 0}}));

@@ -2,7 +2,8 @@
 // state folder, so that an agent which starts after a container still learns of it.
 //
 // Several may share a network namespace, as a pod's containers do. The first gives the VM its name and
-// tenant, and the others join it. Each CNI attachment brings its addresses.
+// tenant, and the others join it. After an infra container, the next may still choose the tenant. Each CNI
+// attachment brings its addresses.
 #pragma once
 
 #include <filesystem>
@@ -30,13 +31,15 @@ struct Enrolment {
   bool chose_tenant = false;  // so no network changes it
   bool is_infra = false;      // it only holds a pod's namespaces, for containers that are enrolled too
   bool brings_order = false;  // an operator had given it that tenant before its checkpoint
+  int64_t order_stamp = 0;    // see agent::Grant::stamp
+  int pid = 0;                // of the container's first process
 
   [[nodiscard]] bool runs_programs() const { return network.empty() && !is_infra; }
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
                                                 addresses, reloader, is_heir, own_name, chose_tenant,
-                                                is_infra, brings_order)
+                                                is_infra, brings_order, order_stamp, pid)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 // The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
@@ -50,7 +53,9 @@ struct Choices {
   bool only_joins = false;    // it is not under Nearwire, and so makes no VM
   std::string alias{};        // a name that it may have asked for
   bool is_infra = false;      // see Enrolment
-  bool brings_order = false;  // likewise
+  bool brings_order = false;  // likewise, as are the rest
+  int64_t order_stamp = 0;
+  int pid = 0;
 };
 
 // Whether the VM's path still names the network namespace that was enrolled.
@@ -89,7 +94,7 @@ class Enrolments {
   // Takes in the agent's enrolments of the namespace, or if that is 0 of the holder's. True if any was new.
   bool recall(const std::string& holder, uint64_t netns_cookie);
   void withdraw(const Enrolment& leaving);
-  void note_with_agent(const Enrolment& enrolment) const;
+  void note_with_agent(const Enrolment& enrolment, const std::string& command = "note_enrolments") const;
   void clear_leftovers(const VmSpec& vm);
   // Empty if it does not answer. It leaves out a VM that was discovered in `own_netns`, which will make way.
   [[nodiscard]] std::set<std::string> names_at_agent(const std::filesystem::path& own_netns) const;

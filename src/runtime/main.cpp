@@ -74,7 +74,9 @@ void enrol(const Arguments& call, const json& state) {
   if (!vm) return;
   control::forget_dump(sockets::cookie_of_netns(sockets::open_netns(vm->netns).get()), holder_of(call),
                        false);
-  control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm, bundle.choices());
+  control::Choices choices = bundle.choices();
+  choices.pid = state.at("pid");
+  control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm, choices);
 }
 
 void before_exec(Arguments& call, const json& state) {

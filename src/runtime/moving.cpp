@@ -134,9 +134,11 @@ class Restore {
     if (!vm) return;
     control::forget_dump(cookie_of(netns), holder_of(call_), true);
     control::Choices choices = bundle.choices();
+    choices.pid = state.at("pid");
     if (saved_ && saved_->has_tenant) {
       vm->tenant = saved_->tenant;
       choices.tenant = choices.brings_order = true;
+      choices.order_stamp = saved_->order_stamp;
     }
     // A copy with other addresses is another VM.
     if (saved_ && control::without(saved_->addresses, vm->addresses) != saved_->addresses)

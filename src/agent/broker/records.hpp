@@ -60,9 +60,13 @@ struct Grant {
   bool has_stopped = false;            // after a plain removal, the name is free for another VM
   int64_t noted = 0;                   // on the steady clock. Negative if that was in an earlier boot
   bool is_hosts = false;               // the VM was the machine's own namespace
+  std::set<std::string> aliases{};     // what the container has been called, with no number added
+  // Orders a container's grants between hosts. It is the time of day in microseconds, or else just above the
+  // stamp that the container had, so a slow clock does no harm.
+  int64_t stamp = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted,
-                                                is_hosts)
+                                                is_hosts, aliases, stamp)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {

@@ -1,6 +1,7 @@
 #include "agent/daemon/containers.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include "base/log.hpp"
 #include "control/places.hpp"
@@ -17,9 +18,13 @@ Addresses present_in(const Vm& vm) {
   return sockets::addresses_of_netns(vm.netns->descriptor.get(), sockets::Reach::kAny);
 }
 
-// A DEL takes its link, and a process its path. A namespace that someone else made shows nothing of an end.
-bool would_show_its_end(const Enrolment& enrolment) {
-  return !enrolment.network.empty() || enrolment.vm.netns.starts_with("/proc/");
+// A namespace that someone else made shows nothing of an end, so a runtime's container must still have its
+// process there. A DEL takes its link.
+bool shows_no_end(Enrolment enrolment) {
+  if (!control::is_alive(enrolment)) return false;
+  if (!enrolment.network.empty() || enrolment.vm.netns.starts_with("/proc/")) return true;
+  enrolment.vm.netns = fmt::format("/proc/{}/ns/net", enrolment.pid);
+  return control::is_alive(enrolment);
 }
 
 // A file outlasts a link that the engine has removed. The plugin says when its own addresses go.
@@ -35,9 +40,7 @@ Addresses still_held(const std::vector<Enrolment>& enrolments) {
 }
 
 bool is_still_attached(const VmRecord& container) try {
-  if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, would_show_its_end) ||
-      !std::ranges::all_of(container.enrolments, control::is_alive))
-    return false;
+  if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, shows_no_end)) return false;
   const base::Descriptor netns = sockets::open_netns(container.spec.netns);
   return without(container.spec.addresses, sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny))
       .empty();
@@ -47,11 +50,13 @@ bool is_still_attached(const VmRecord& container) try {
 
 }  // namespace
 
-std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie) const {
+std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie, bool is_container) const {
   const auto& members = registry_.members();
   for (const auto& [name, member] : members) {
-    if (member->netns_cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
-      return name;
+    if (member->netns_cookie != netns_cookie) continue;
+    // An operator's VM may merely have a name like that.
+    const bool is_numbered = name.starts_with(chosen + "-") && (!is_container || !member->enrolments.empty());
+    if (name == chosen || is_numbered) return name;
   }
   return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
 }
@@ -98,6 +103,12 @@ bool Containers::stays_removed(uint64_t netns_cookie, const std::vector<Enrolmen
   forget_removal(netns_cookie);
   std::ranges::copy(enrolments, std::back_inserter(removed_));
   return true;
+}
+
+void Containers::note_choice(uint64_t netns_cookie, const std::vector<Enrolment>& enrolments) {
+  const auto chooser = std::ranges::find_if(enrolments, &Enrolment::chose_tenant);
+  chosen_tenants_.erase(netns_cookie);
+  if (chooser != enrolments.end()) chosen_tenants_.emplace(netns_cookie, chooser->vm.tenant);
 }
 
 void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie) try {
@@ -149,8 +160,10 @@ void Containers::catch_up_identity(const std::vector<Enrolment>& enrolments) {
       return known.holder == each.holder && known.network == each.network;
     });
   };
-  const bool has_started =
-      std::ranges::any_of(enrolments, is_runtimes) && std::ranges::none_of(vm->enrolments, is_runtimes);
+  const auto is_first = [&](const auto& kind) {
+    return std::ranges::any_of(enrolments, kind) && std::ranges::none_of(vm->enrolments, kind);
+  };
+  const bool has_started = is_first(is_runtimes) || is_first(&Enrolment::runs_programs);
   const bool is_bare = vm->enrolments.empty();  // it was added by hand, with no tenant
   const bool differs = filed.vm.tenant != vm->spec.tenant ||
                        (has_started && !is_bare && filed.vm.name != vm->enrolments[0].vm.name);
@@ -180,9 +193,11 @@ void Containers::catch_up(const Files& files) {
     if (!by_namespace.contains(left.netns_cookie) && is_still_attached(left))
       by_namespace[left.netns_cookie] = left.enrolments;
   }
-  with_chosen_tenant_.clear();
-  for (const auto& [cookie, enrolments] : by_namespace) {
-    if (std::ranges::any_of(enrolments, &Enrolment::chose_tenant)) with_chosen_tenant_.insert(cookie);
+  chosen_tenants_.clear();
+  for (auto& [cookie, enrolments] : by_namespace) {
+    // The VM takes the first one's path, and that of a container which has joined ends with it.
+    std::ranges::stable_sort(enrolments, {}, &Enrolment::joined);
+    note_choice(cookie, enrolments);
     try {
       catch_up_identity(enrolments);
     } catch (const std::exception& error) {

@@ -16,7 +16,8 @@ class Containers {
 
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
-  [[nodiscard]] std::string name_of(const std::string& chosen, uint64_t netns_cookie) const;
+  [[nodiscard]] std::string name_of(const std::string& chosen, uint64_t netns_cookie,
+                                    bool is_container = true) const;
   [[nodiscard]] std::vector<std::string> holders_on(const std::string& network) const;
   // Whether the VM of that name has enrolments, and none whose holder has the name.
   [[nodiscard]] bool has_outlived_holder(const std::string& name) const;
@@ -40,9 +41,11 @@ class Containers {
   };
   // Takes in the state folder's files, as a worker starts or a leave is undone.
   void catch_up(const Files& files);
-  // By those files. Such a container has no VM while it has no network.
-  [[nodiscard]] bool has_chosen_tenant(uint64_t netns_cookie) const {
-    return with_chosen_tenant_.contains(netns_cookie);
+  // Takes in all the enrolments that a namespace now has.
+  void note_choice(uint64_t netns_cookie, const std::vector<control::Enrolment>& enrolments);
+  // Null unless a container there has named one. Such a container has no VM while it has no network.
+  [[nodiscard]] const std::string* chosen_tenant(uint64_t netns_cookie) const {
+    return chosen_tenants_.contains(netns_cookie) ? &chosen_tenants_.at(netns_cookie) : nullptr;
   }
   // A container that is refused a new tenant does not stay in the old one.
   void admit(const control::VmSpec& container, uint64_t netns_cookie);
@@ -62,7 +65,7 @@ class Containers {
 
   Registry& registry_;
   Orders& orders_;
-  std::set<uint64_t> with_chosen_tenant_;  // cookies
+  std::map<uint64_t, std::string> chosen_tenants_;  // by cookie
   std::vector<control::Enrolment>& removed_;
   Errands looks_;  // listing addresses waits for a lock of the whole machine's
   size_t looks_under_way_ = 0;

@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "agent/daemon/forgotten_vms.hpp"
 #include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -160,6 +161,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   });
   local_.homes().set_enabled(settings_.homes);
   local_.homes().keep_off(records_.home_cores);
+  seal_forgotten_vms(store_.forgotten(), Errands(loop));
   registry_.restore(records_);
   broker_.parties.channels().await_bells();
   link_.deliver();
@@ -230,7 +232,8 @@ void Host::find_vms() {
                          if (order != nullptr) return order->tenant != settings_.discovery_tenant;
                          const Grant* const grant = orders_.grant_of(name);
                          if (grant != nullptr && grant->tenant != settings_.discovery_tenant) return true;
-                         return containers_.is_removed(cookie) || containers_.has_chosen_tenant(cookie);
+                         return containers_.is_removed(cookie) ||
+                                containers_.chosen_tenant(cookie) != nullptr;
                        });
 }
 
@@ -384,6 +387,15 @@ void Host::depart(const std::string& name, const std::string& destination, const
 }
 
 void Host::list_connections(const std::string& name, const Server::Reply& reply) {
+  const auto again = [=, this] {
+    try {
+      list_connections(name, reply);
+    } catch (const std::exception&) {
+      reply(answer_with([]() -> json { throw; }));
+    }
+  };
+  const Vm* const vm = registry_.named(name);
+  if (vm != nullptr && vm->is_here() && vm->netns && local_.look_for_idle_guests(vm->id, again)) return;
   meter_.list(name, [=, this](std::vector<ListedConnection> listed, const std::exception_ptr& error) {
     if (error) return reply(answer_with([&]() -> json { std::rethrow_exception(error); }));
     reports_.add(std::bind(report_connections, name, std::move(listed)),
@@ -402,7 +414,10 @@ void Host::begin(const json& request, const Server::Reply& reply) {
   const Order* const order = dumped != nullptr ? orders_.with_tenant(dumped->netns_cookie) : nullptr;
   Respond respond = responder(reply);
   if (order != nullptr && order->tenant != control::machines_tenant())
-    respond = adding({{"has_tenant", true}, {"tenant", order->tenant}}, respond);
+    respond = adding({{"has_tenant", true},
+                      {"tenant", order->tenant},
+                      {"order_stamp", orders_.stamp_of(dumped->enrolments)}},
+                     respond);
   if (checkpoints_.obey(command, request, respond)) return;
   if (command == "depart") return depart(request.at("name"), request.value("to", ""), responder(reply));
   if (command == "reload") return handlers_.reload(responder(reply));
@@ -482,6 +497,8 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     const Order* const order = orders_.with_tenant(cookie);
     const auto removed =
         std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
+    const std::string* const chosen = containers_.chosen_tenant(cookie);
+    if (chosen != nullptr) spec.tenant = *chosen;
     if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
     if (!waiting.empty()) spec.tenant = waiting[0].vm.tenant;
     if (const Grant* const grant = is_automatic && !is_containers ? orders_.grant_of_host() : nullptr)
@@ -491,7 +508,7 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
     const bool is_unknown = !is_automatic && !is_ordered && earlier == nullptr && waiting.empty() &&
-                            !containers_.is_removed(cookie);
+                            chosen == nullptr && !containers_.is_removed(cookie);
     const bool arrives = entrance == Registry::Entrance::kArrived;
     if (const auto tenant = is_unknown ? tenant_by_name(spec.name, arrives) : std::nullopt) {
       spec.tenant = *tenant;
@@ -505,7 +522,7 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     enrolments = earlier->enrolments;
   }
   if (is_automatic && !is_containers) {
-    spec.name = containers_.name_of(spec.name, cookie);
+    spec.name = containers_.name_of(spec.name, cookie, false);
     orders_.amend(spec, cookie);
   }
   if (spec.incarnation == 0 && checkpoints_.is_put_off(cookie))
@@ -586,6 +603,7 @@ json Host::obey(const std::string& command, const json& request) {
       save_own_records();
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
   }
+  if (command == "note_choice") return json::object();  // which `answer` does for every command
   if (command == "recall_holders") return containers_.holders_on(request.at("network"));
   if (command == "recall_enrolments")
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
@@ -616,6 +634,8 @@ void Host::answer(const std::string& line, bool awaited, const Server::Reply& re
     json request = parse_command(line);
     if (request.contains("container"))
       request["name"] = containers_.name_of(request.at("name"), request["container"]);
+    if (request.contains("container") && request.contains("enrolments"))
+      containers_.note_choice(request["container"], request["enrolments"]);
     const json& command = request.at("command");
     const bool is_report = command == "status" || command == "connections" || command == "traffic";
     if ((is_report || command == "depart") && !awaited) return;

@@ -45,6 +45,16 @@ std::string common_id(const Names& holders, const Orders::Enrolments& enrolments
   return found != ids.end() ? *found : "";
 }
 
+// Without the numbers that a VM's name gets if it is taken.
+std::string name_asked_for(const std::string& vm, const Orders::Enrolments& enrolments) {
+  for (const Enrolment& each : enrolments) {
+    if (vm.starts_with(each.own_name + "-") &&
+        vm.find_first_not_of("-0123456789", each.own_name.size()) == std::string::npos)
+      return each.own_name;
+  }
+  return vm;
+}
+
 bool is_hosts(const std::string& netns) {
   std::error_code absent;
   return std::filesystem::equivalent(netns, "/proc/1/ns/net", absent);
@@ -101,15 +111,29 @@ void Orders::note_grant(const VmRecord& vm) {
   const bool is_default = vm.spec.tenant == given;
   Grant grant{vm.spec.name, vm.spec.tenant, holders_of(vm.enrolments), given};
   grant.is_hosts = is_hosts(vm.spec.netns);
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  grant.stamp = std::max<int64_t>(now / std::chrono::microseconds(1), stamp_of(vm.enrolments) + 1);
   const Grant* const known = vm.enrolments.empty() ? grant_of(vm.spec.name) : nullptr;
   if (known != nullptr && known->tenant == grant.tenant && known->is_hosts == grant.is_hosts &&
       !known->has_stopped)
     return;
   erase_grants([&](const Grant& each) {
     return !common_id(each.holders, vm.enrolments).empty() || (grant.is_hosts && each.is_hosts) ||
-           (is_default && each.name == vm.spec.name && each.holders.empty() == vm.enrolments.empty());
+           (is_default && &each == known);
   });
-  if (!is_default) put(grant);
+  const std::string asked = name_asked_for(vm.spec.name, vm.enrolments);
+  if (!vm.enrolments.empty()) grant.aliases = {asked};
+  if (!is_default) return put(grant);
+  if (!vm.enrolments.empty()) release_name(asked), release_name(vm.spec.name);
+}
+
+// The containers that had the name keep their tenants, since they may have been renamed.
+void Orders::release_name(const std::string& name) {
+  for (auto& [key, each] : grants_) {
+    if (each.holders.empty() || (each.aliases.erase(name) == 0 && each.name != name)) continue;
+    if (each.name == name) each.name.clear();
+    table_.put(key, each);
+  }
 }
 
 void Orders::note_removal(const std::string& name, bool has_crashed) {
@@ -159,6 +183,21 @@ const Grant* Orders::grant_of_host() const {
   return found != grants_.end() ? &found->second : nullptr;
 }
 
+int64_t Orders::stamp_of(const Enrolments& enrolments) const {
+  int64_t latest = 0;
+  if (enrolments.empty()) return latest;
+  for (const auto& [key, each] : grants_) {
+    if (!common_id(each.holders, enrolments).empty()) latest = std::max(latest, each.stamp);
+  }
+  return latest;
+}
+
+void Orders::give_way_to_checkpoint(const Enrolments& enrolments) {
+  const auto restored = std::ranges::find_if(enrolments, &Enrolment::brings_order);
+  if (restored == enrolments.end() || restored->order_stamp <= stamp_of(enrolments)) return;
+  erase_grants([&](const Grant& each) { return is_random(common_id(each.holders, enrolments)); });
+}
+
 bool Orders::is_removed(uint64_t netns_cookie) const {
   return orders_.contains(netns_cookie) && orders_.at(netns_cookie).has_lapsed;
 }
@@ -166,23 +205,37 @@ bool Orders::is_removed(uint64_t netns_cookie) const {
 // Only an engine's random id is never used again. A container that merely has the name of an earlier one may
 // have been made anew in its place, or be another.
 void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments) {
+  give_way_to_checkpoint(enrolments);
   const bool has_chosen = std::ranges::any_of(enrolments, &Enrolment::chose_tenant);
   std::set<std::string> tenants;
   bool has_namesake = false;
-  for (const auto& [key, each] : grants_) {
+  const Order* const earlier = with_tenant(netns_cookie);
+  const std::string asked = name_asked_for(container.name, enrolments);
+  // One that was here before its namesake got a tenant replaces nobody.
+  const bool may_replace = earlier != nullptr || registry_.in_namespace(netns_cookie) == nullptr;
+  for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
     const bool is_alike = each.given == container.tenant;
     if (is_random(id) || (!id.empty() && is_alike)) tenants.insert(each.tenant);
-    has_namesake |= is_alike && !has_chosen && each.name == container.name;
+    if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
+    has_namesake |= is_alike && !has_chosen &&
+                    (each.name == container.name ||
+                     (may_replace && (each.name == asked || each.aliases.contains(asked))));
   }
-  if (std::ranges::any_of(enrolments, &Enrolment::brings_order)) {
-    if (tenants.empty())
-      put(Grant{container.name, container.tenant, holders_of(enrolments), control::machines_tenant()});
+  if (const auto restored = std::ranges::find_if(enrolments, &Enrolment::brings_order);
+      restored != enrolments.end()) {
+    if (tenants.empty()) {
+      put(Grant{.name = container.name,
+                .tenant = container.tenant,
+                .holders = holders_of(enrolments),
+                .given = control::machines_tenant(),
+                .aliases = {asked},
+                .stamp = restored->order_stamp});
+    }
     tenants.insert(container.tenant);
   }
   const std::string own = control::tenant_of_its_own(std::to_string(netns_cookie));
-  const Order* const earlier = with_tenant(netns_cookie);
   if (tenants.empty() && !has_namesake) {
     if (earlier != nullptr && has_chosen && earlier->tenant == own) erase(netns_cookie);
     return;
@@ -247,11 +300,15 @@ void Orders::put(const Grant& grant) {
   kept.noted = Clock::now().time_since_epoch().count();
   table_.put(key, kept);
   if (grants_.size() <= registry_.members().size() + kMostEndedGrants) return;
-  const auto oldest = std::ranges::min_element(grants_, {}, [this](const auto& entry) {
+  std::set<std::string> running;
+  for (const auto& [name, vm] : registry_.members()) {
+    for (const std::string& id : ids_of(holders_of(vm->enrolments))) running.insert(id);
+  }
+  const auto is_running = [&](const std::string& id) { return running.contains(id); };
+  const auto oldest = std::ranges::min_element(grants_, {}, [&](const auto& entry) {
     const Grant& each = entry.second;
-    const auto vm = registry_.members().find(each.name);
-    const bool runs = vm != registry_.members().end() &&
-                      (each.holders.empty() || !common_id(each.holders, vm->second->enrolments).empty());
+    const bool runs = each.holders.empty() ? registry_.members().contains(each.name)
+                                           : std::ranges::any_of(ids_of(each.holders), is_running);
     return std::pair(runs, each.noted);
   });
   table_.erase(oldest->first);

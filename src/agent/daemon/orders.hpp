@@ -31,6 +31,8 @@ class Orders {
   [[nodiscard]] const Grant* grant_of(const std::string& name) const;
   // The same for the host's own namespace, whatever it was called.
   [[nodiscard]] const Grant* grant_of_host() const;
+  // The latest among these containers' grants here, or 0.
+  [[nodiscard]] int64_t stamp_of(const Enrolments& enrolments) const;
   [[nodiscard]] bool is_removed(uint64_t netns_cookie) const;
   void amend(control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments);
   // The same for the host's own namespace, which a service registers.
@@ -38,7 +40,9 @@ class Orders {
 
  private:
   void inherit(const control::VmSpec& container, uint64_t netns_cookie, const Enrolments& enrolments);
+  void give_way_to_checkpoint(const Enrolments& enrolments);
   void note_grant(const VmRecord& vm);
+  void release_name(const std::string& name);
   void put(const Order& order);
   void put(const Grant& grant);
   void erase(uint64_t netns_cookie);

@@ -66,9 +66,16 @@ bool is_disowned(const fs::path& store) {
   return !exists(symlink_status(link)) && !exists(link.parent_path() / kDocumentName);
 }
 
+// Returns what it had.
+Records remove_if_disowned(const fs::path& store) {
+  if (!is_disowned(store)) return {};
+  Records records = RecordTable::read(base::Table::rows_in(store / kRecordsName));
+  remove_all(store);
+  return records;
+}
+
 // The lock keeps other agents from tidying it away.
-base::Descriptor open_store(const fs::path& store, bool has_new_supervisor) {
-  if (has_new_supervisor && is_disowned(store)) remove_all(store);
+base::Descriptor open_store(const fs::path& store) {
   base::make_lockable_folder(store);
   create_directories(store / kNotesName);
   permissions(store, fs::perms::owner_all);
@@ -183,7 +190,8 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
     : state_folder_(briefing.invocation.state_folder),
       published_(std::move(published)),
       folder_(fs::path(control::kStoresFolder) / (boot_prefix() + name_for(state_folder_))),
-      lock_(open_store(folder_, briefing.records.empty())),
+      forgotten_(briefing.records.empty() ? remove_if_disowned(folder_) : Records()),
+      lock_(open_store(folder_)),
       records_(with_lost_rows(folder_ / kRecordsName, briefing.table)),
       opened_(steady_now()),
       export_pause_(loop),
@@ -320,7 +328,7 @@ void Store::publish() {
 void Store::repair() {
   if (access((folder_ / kNotesName).c_str(), F_OK) != 0) {
     try {
-      lock_ = open_store(folder_, false);
+      lock_ = open_store(folder_);
       *is_unpublished_ = true;
     } catch (const std::system_error& error) {
       log::debug("state_not_saved", {{"error", error.what()}});

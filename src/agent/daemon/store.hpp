@@ -29,6 +29,8 @@ class Store {
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   RecordTable& records() { return records_; }
+  // What it had if it has just been emptied.
+  [[nodiscard]] const Records& forgotten() const { return forgotten_; }
 
   // Has the link and the published files written, for a state folder that may lack them.
   void publish();
@@ -54,6 +56,7 @@ class Store {
   std::filesystem::path state_folder_;
   std::map<std::string, std::string> published_;
   std::filesystem::path folder_;
+  Records forgotten_;
   base::Descriptor lock_;
   base::Descriptor totals_;  // their copy, unless that lacks a change
   RecordTable records_;

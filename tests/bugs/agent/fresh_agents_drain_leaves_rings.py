@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a killed agent has come back with no state, connections stay on rings that it does not show, and that `drain`, `tcp --port`, `leave` and `SIGINT` do not end.
-# Harm: operations
-# Rank: 40
+# Status: fixed
 """docs/operations.md: "`agent drain`: the whole host ... Once the command returns, nothing more is written to those rings."
 docs/agent.md: "SIGINT ... send all connections to TCP at once", and "A restarted agent starts afresh if its state folder
 has been emptied". Recovery surveys only the VMs on record (src/agent/local/recovery.cpp, act(Recover)), so the channels of

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If the state folder has ever been emptied under the running agent, `agent leave --undo` does not register podman's containers again.
-# Harm: operations
-# Rank: 55
+# Status: fixed
 """A leave lasts until `--undo`. The agent still has the container's enrolments, but never writes them back, and
 is_still_attached (src/agent/daemon/containers.cpp) refuses a runtime's enrolment whose path is not under /proc.
 

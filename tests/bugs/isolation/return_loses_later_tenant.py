@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container that gets another tenant by `vm add` on a second host, and then moves back, is in a tenant of its own until you repeat that command.
-# Harm: operations
-# Rank: 60
+# Status: fixed
 """A container gets the tenant red on one host and blue on the next, and moves back. Two state folders play the hosts.
 
 `control` gives no tenant on the first host.

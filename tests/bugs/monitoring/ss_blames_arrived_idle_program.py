@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a migration, `ss` says that an idle program which has been on rings is not under Nearwire.
-# Harm: operations
-# Rank: 15
+# Status: fixed
 """`ss` gives the reason for TCP, and its remedy. This one tells the operator to restart a program that needs nothing.
 A VM that arrives is admitted as clean (src/agent/broker/admission.cpp, is_clean in admit_new), so no survey fills
 Site::idle_guests, on which Explainer::is_held_by_idle_guest depends.
