@@ -11,6 +11,7 @@ import tempfile
 from rig.commands import spawn
 from rig.lab import in_vm
 from rig.pair import CONTROL, End, nw, run
+from rig.warming import rounds_onto_rings  # noqa: F401 (the client uses it)
 
 SERVER = r"""
 #include <netinet/in.h>
@@ -39,7 +40,7 @@ def main():
         server.stdout.readline()
         client = End("vm0")
         client(f"c = socket.create_connection(({nw('lab', 'addr', 'vm1')!r}, 7000))\n0")
-        client("for _ in range(2000): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
+        client("for _ in rounds_onto_rings(c, 2000): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
         print(table := nw("ss"))
         return "shm" not in table.split()
 
