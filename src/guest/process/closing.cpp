@@ -138,6 +138,7 @@ class LateClose {
     copy_ = private_copy(descriptor);
     if (copy_ >= 0) set_file_at(copy_, nullptr);  // or a child that is forked meanwhile could never close it
     if (copy_ < 0) copy_ = static_cast<int>(sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, kStandardNumbers));
+    if (copy_ >= 0) expect_late_close(copy_);
   }
 
  private:
@@ -154,11 +155,16 @@ int next_known(uint32_t first, uint32_t last) {
   return own >= 0 && static_cast<uint32_t>(own) <= last ? own : -1;
 }
 
+bool is_closed_late(int descriptor) {
+  return descriptor >= 0 && next_late_close(descriptor) == descriptor;
+}
+
 // Another thread may make one of the guest's descriptors at any number that is free.
 bool is_programs_alone(int descriptor) {
   if (*channel::single_threaded != 0) return word_at(descriptor).value == 0;
   const Locked locked(process_lock);
-  return word_at(descriptor).value == 0 && sys(SYS_fcntl, descriptor, F_GETFD) >= 0;
+  return word_at(descriptor).value == 0 && sys(SYS_fcntl, descriptor, F_GETFD) >= 0 &&
+         !is_closed_late(descriptor);
 }
 
 long copy_descriptor(const Call& call) {
@@ -192,7 +198,8 @@ long copy_descriptor(const Call& call) {
   if (replaces && (is_listener(onto) || is_a(Kind::kPrivate, onto)) && dislodge_acceptors(onto))
     return -EBUSY;
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
-  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
+  // Another thread is closing the file behind it.
+  if (replaces && (is_a(Kind::kPrivate, onto) || is_closed_late(onto))) return -EBUSY;
   // Not before the call is sure, since the copy's close takes the process's marks off the socket.
   if (replaces && may_hold_up_others(onto) && socket_at(onto)->descriptor_count == 1) replaced.keep(onto);
   Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
@@ -263,10 +270,13 @@ long close_descriptors(const Call& call) {
     bool is_private = false;
     {
       const Locked locked(process_lock);
+      const int late = next_late_close(first);
       known = next_known(first, last);
+      const bool is_late = late >= 0 && static_cast<uint32_t>(late) <= last && (known < 0 || late < known);
+      if (is_late) known = late;
       if (known < 0) return first <= last ? sys(SYS_close_range, first, last, 0) : 0;
       if (first < static_cast<uint32_t>(known)) sys(SYS_close_range, first, known - 1, 0);
-      is_private = is_a(Kind::kPrivate, known);
+      is_private = is_late || is_a(Kind::kPrivate, known);
     }
     if (!is_private) close_descriptor(call_of(SYS_close, known));
     first = known + 1;

@@ -118,6 +118,7 @@ void release_locked(File& file) {
 void lock_and_release(File& file) {
   process_lock.lock();
   const int lingering = free_file(file);
+  if (lingering >= 0) expect_late_close(lingering);
   process_lock.unlock();
   if (lingering >= 0) sys(SYS_close, lingering);
 }
@@ -128,6 +129,28 @@ bool may_linger(int descriptor) {
   linger on_close{};
   return get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close) && on_close.l_onoff != 0 &&
          on_close.l_linger != 0;
+}
+
+void expect_late_close(int descriptor) {
+  Thread& thread = front::this_thread();
+  thread.late_descriptor = descriptor;
+  thread.late_cookie = cookie_of(descriptor);
+}
+
+// A close frees its number before it lingers, so only the cookie tells that it is yet to begin.
+int next_late_close(uint32_t first) {
+  if (in_vfork_child(front::this_thread())) return -1;
+  int lowest = -1;
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread == &front::this_thread() || !thread->is_taken || thread->late_cookie == 0) continue;
+    const int late = thread->late_descriptor;
+    if (word_at(late).value != 0 || cookie_of(late) != thread->late_cookie) {
+      thread->late_cookie = 0;
+    } else if (static_cast<uint32_t>(late) >= first && (lowest < 0 || late < lowest)) {
+      lowest = late;
+    }
+  }
+  return lowest;
 }
 
 void release_if_call_is_over(Socket& socket) {

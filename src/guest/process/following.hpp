@@ -26,6 +26,11 @@ void for_each_open_socket(Visit visit) {
 
 // With process_lock.
 
+// For a socket's descriptor that has no word, and that this thread will close once the lock is free.
+void expect_late_close(int descriptor);
+// The lowest such descriptor from `first` on that is still open, or -1. Nobody else may close it.
+int next_late_close(uint32_t first);
+
 void follow(File& file, File::Kind kind, int descriptor);
 // Null if it cannot be followed.
 Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start);

@@ -96,7 +96,7 @@ bool open_parcel(Socket& socket, int parcel, int proof_pipe) {
   // The pipe would take the new cookie of a restored socket for proof.
   if (proof_pipe >= 0 && header.cookie == socket.holders.cookie()) {
     socket.side = header.side % 2;
-    socket.proof_pipe = private_copy(proof_pipe);
+    socket.proof_pipe = private_copy_anywhere(proof_pipe);
   }
   if (header.barrier != wire::Reason::kNone) bar_from_rings(socket, header.barrier);
   refresh_path(socket);

@@ -108,7 +108,7 @@ bool is_wrapper(int descriptor) {
 }
 
 void unwrap(int descriptor, bool closes_on_exec) {
-  make_room_for_descriptors(2);
+  make_room_for_descriptors(sizeof(Content) / sizeof(int));
   const Content content = look_inside(descriptor);
   // A wrapper that has lost its error would read as a clean end.
   if (content.socket < 0) return spoil(descriptor);

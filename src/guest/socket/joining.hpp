@@ -23,6 +23,12 @@ inline bool peers_stream_has_ended(TcpState state) {
   return state > TcpState::kFinWait2;
 }
 
+// Whether the kernel records ECONNRESET when it disconnects a socket in that state.
+inline bool is_reset_by_disconnect(TcpState state) {
+  return state == TcpState::kEstablished || state == TcpState::kFinWait1 || state == TcpState::kFinWait2 ||
+         state == TcpState::kCloseWait;
+}
+
 // A socket that is connecting or established has not failed, whatever became of its earlier tries.
 void forget_earlier_failure(Socket& socket);
 

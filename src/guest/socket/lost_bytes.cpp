@@ -69,21 +69,6 @@ bool has_fatal_error(int descriptor) {
   return (poll_now(descriptor, 0) & POLLERR) != 0 && tcp_state(descriptor) == TcpState::kClosed;
 }
 
-// After a FIN the kernel answers reads with 0, ahead of any error that came later. This option shows the FIN,
-// and leaves the error alone. It cannot tell with a page or more unread, and the answer is then yes.
-bool fin_hides_errors(int descriptor) {
-  constexpr int kZeroCopyReceive = 35;
-  struct {
-    uint64_t address;
-    uint32_t length;
-    uint32_t skip;
-    uint32_t unread_with_fin;
-  } probe{};
-  socklen_t size = offsetof(decltype(probe), unread_with_fin) + sizeof probe.unread_with_fin;
-  const long result = sys(SYS_getsockopt, descriptor, IPPROTO_TCP, kZeroCopyReceive, &probe, &size);
-  return result != 0 || probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
-}
-
 // Then the error has been in the kernel's socket, and another holder may have taken it. Nothing but a reset
 // closes a socket that has not shut down.
 bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
@@ -382,11 +367,7 @@ void reset_connection(Socket& socket, int descriptor) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   const bool disconnected = sys(SYS_connect, descriptor, &nowhere, sizeof nowhere) == 0;
   sys(SYS_shutdown, descriptor, SHUT_RDWR);  // fails, but sets the flags that a reset sets
-  if (disconnected && (state == TcpState::kEstablished || state == TcpState::kFinWait1 ||
-                       state == TcpState::kFinWait2 || state == TcpState::kCloseWait)) {
-    return;  // the kernel has recorded ECONNRESET itself
-  }
-  hold_reset(socket, descriptor);
+  if (!disconnected || !is_reset_by_disconnect(state)) hold_reset(socket, descriptor);
 }
 
 void hold_reset(Socket& socket, int descriptor) {

@@ -4,6 +4,7 @@
 
 #include <sys/uio.h>
 
+#include "guest/link/growable.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/sys/marks.hpp"
@@ -50,7 +51,8 @@ bool was_reset_before_dump(const Socket& socket) {
          cookie != socket.holders.cookie();
 }
 
-// Its messages give POLLERR too.
+}  // namespace
+
 bool uses_error_queue(int descriptor) {
   const auto is_on = [=](int option) {
     int value = 0;
@@ -59,11 +61,26 @@ bool uses_error_queue(int descriptor) {
   return is_on(SO_ZEROCOPY) || is_on(SO_TIMESTAMPING);
 }
 
-}  // namespace
+// This option shows the FIN, and leaves the error alone.
+bool fin_hides_errors(int descriptor) {
+  constexpr int kZeroCopyReceive = 35;
+  struct {
+    uint64_t address;
+    uint32_t length;
+    uint32_t skip;
+    uint32_t unread_with_fin;
+  } probe{};
+  socklen_t size = offsetof(decltype(probe), unread_with_fin) + sizeof probe.unread_with_fin;
+  const long result = sys(SYS_getsockopt, descriptor, IPPROTO_TCP, kZeroCopyReceive, &probe, &size);
+  return result != 0 || probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
+}
 
 void note_error_before_dump(Socket& socket) {
-  if (tcp_state(socket.descriptor) == TcpState::kClosed && (poll_now(socket.descriptor, 0) & POLLERR) != 0)
-    socket.holders.failed_cookie = cookie_of(socket.descriptor);
+  const int descriptor = socket.descriptor;
+  if (tcp_state(descriptor) != TcpState::kClosed || (poll_now(descriptor, 0) & POLLERR) == 0) return;
+  const bool has_ended_cleanly = uses_error_queue(descriptor) && fin_hides_errors(descriptor) &&
+                                 queued_bytes(descriptor, FIONREAD) < kPageBytes;
+  if (!has_ended_cleanly) socket.holders.failed_cookie = cookie_of(descriptor);
 }
 
 void hold_error(Socket& socket, int error) {

@@ -15,6 +15,12 @@ struct Socket;
 // For each socket at that time, since CRIU saves no error. With process_lock.
 void note_error_before_dump(Socket& socket);
 
+// Its messages give POLLERR too, which then proves no error.
+bool uses_error_queue(int descriptor);
+// After a FIN the kernel answers reads with 0, ahead of any error that came later. It cannot tell with a page
+// or more unread, and the answer is then yes.
+bool fin_hides_errors(int descriptor);
+
 void hold_error(Socket& socket, int error);
 // For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of
 // it.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "guest/socket/joining.hpp"
+#include "guest/socket/pending_error.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -21,6 +23,10 @@ bool nap_from(int64_t& left) {
   nap(kNap);
   left -= cost_of_nap(began);
   return true;
+}
+
+bool surely_has_error(int descriptor) {
+  return (poll_now(descriptor, 0) & POLLERR) != 0 && !uses_error_queue(descriptor);
 }
 
 }  // namespace
@@ -78,6 +84,7 @@ KeptIntact::~KeptIntact() {
 // Disconnecting a live connection leaves ECONNRESET pending, and the shutdown then makes the socket look as
 // it does after a peer's reset. Otherwise the socket is left unconnected, so that reads fail with ENOTCONN.
 void fail_visibly(int descriptor) {
+  const bool was_live = is_reset_by_disconnect(tcp_state(descriptor));
   const sockaddr nowhere{AF_UNSPEC, {}};
   sys(SYS_connect, descriptor, &nowhere, sizeof nowhere);
   // What a BPF socket map has queued outlasts that, and would be read ahead of the error.
@@ -85,7 +92,8 @@ void fail_visibly(int descriptor) {
   while ((poll_now(descriptor, POLLIN | POLLRDHUP) & (POLLIN | POLLRDHUP)) == POLLIN &&
          sys(SYS_recvfrom, descriptor, bytes, sizeof bytes, MSG_DONTWAIT, nullptr, nullptr) > 0) {
   }
-  if ((poll_now(descriptor, 0) & POLLERR) != 0) sys(SYS_shutdown, descriptor, SHUT_RDWR);
+  if (was_live ? (poll_now(descriptor, 0) & POLLERR) != 0 : surely_has_error(descriptor))
+    sys(SYS_shutdown, descriptor, SHUT_RDWR);
 }
 
 // With no number to spare, the descriptor's own is freed first.
@@ -144,7 +152,7 @@ Rebuilding::Outcome Rebuilding::await_outcome() const {
   if (wire::phase_of(stamp) == wire::Phase::kDone) return kDone;
   if (wire::phase_of(stamp) == wire::Phase::kBusy) set_lasting_mark(descriptor_, wire::kAbandonedMark);
   // An agent that has failed has dropped the connection itself, and a second time would hide its error.
-  if (wire::phase_of(stamp) == wire::Phase::kBusy || (poll_now(descriptor_, 0) & POLLERR) == 0)
+  if (wire::phase_of(stamp) == wire::Phase::kBusy || !surely_has_error(descriptor_))
     fail_visibly(descriptor_);
   return kFailed;
 }

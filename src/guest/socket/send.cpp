@@ -252,8 +252,15 @@ class Transmission {
     open_outgoing(socket_);
   }
 
+  [[nodiscard]] bool is_files_error(long result) const {
+    return transfer_.reads_file && has_taken_fatal_error(descriptor(), result) &&
+           tcp_state(descriptor()) != TcpState::kClosed;
+  }
+
   // An error after some bytes belongs to the next call.
   void fail(long result) {
+    failure_ = result;
+    if (is_files_error(result)) return;
     failure_ = as_reported(socket_, result);
     if (!has_taken_fatal_error(descriptor(), result)) return;
     if (slot_ != nullptr) socket_.note(Fact::kHasFailed);

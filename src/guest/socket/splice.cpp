@@ -45,7 +45,7 @@ class FileSource final : public Transfer {
       : socket_(socket), call_(call), file_(socket, socket.out.turn, call.arg[1]) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
-    goes_in_pieces = true;
+    goes_in_pieces = reads_file = true;
     records_at_once = kMostRecords;
   }
 

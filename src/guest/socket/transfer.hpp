@@ -64,6 +64,7 @@ class Transfer {
   bool lets_others_in = false;        // between its steps
   bool goes_in_pieces = false;        // the kernel would make a send of each 64 KiB, as for sendfile
   bool consumes = false;              // `move` cannot be undone, as with a pipe
+  bool reads_file = false;            // whose file system may fail with any error, a connection's too
 
  protected:
   // Copies the program's bytes at that position. False if they are not in its memory.

@@ -89,6 +89,13 @@ long copy_out_of_the_way(int descriptor) {
   return copy >= 0 ? copy : copy_below_soft_limit(descriptor, limits.rlim_cur);
 }
 
+long copy_high_between(long descriptor, long above, long below) {
+  long copy = -1;
+  for (long number = below - 1; number > above && copy < 0; number -= 1 + (below - number) / kHeadroom)
+    copy = sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, number);
+  return copy;
+}
+
 int enter_as_private(long result) {
   if (result < 0) return -1;
   const int placed = static_cast<int>(result);
@@ -129,6 +136,15 @@ long brief_copy(int descriptor) {
 
 int private_copy(int descriptor) {
   return enter_as_private(copy_out_of_the_way(descriptor));
+}
+
+int private_copy_anywhere(int descriptor) {
+  if (const int copy = private_copy(descriptor); copy >= 0) return copy;
+  const GuestTakesNumbers taking;
+  const long soft = soft_limit();
+  const int copy = enter_as_private(copy_high_between(descriptor, kStandardNumbers - 1, soft));
+  if (copy >= 0) limit_above_private.store(soft);
+  return copy;
 }
 
 // It moves by itself, so the others need not give way for it.
@@ -246,9 +262,7 @@ int take_free_number(long below) {
   const GuestTakesNumbers taking;
   const long lowest = sys(SYS_eventfd2, 0, O_CLOEXEC);
   if (lowest < 0) return -1;
-  long copy = -1;
-  for (long number = below - 1; number > lowest && copy < 0; number -= 1 + (below - number) / kHeadroom)
-    copy = sys(SYS_fcntl, lowest, F_DUPFD_CLOEXEC, number);
+  const long copy = copy_high_between(lowest, lowest, below);
   if (copy >= 0) sys(SYS_close, lowest);
   return enter_as_private(copy >= 0 ? copy : lowest);
 }

@@ -43,7 +43,9 @@ void raise_descriptor_limit(int descriptor);
 
 // Returns a close-on-exec copy far above the numbers that the program uses, or -1 if there is no room.
 int private_copy(int descriptor);
-// The same, and closes the original. Passes a negative argument on as -1.
+// With no room there, it takes a high number that the program could use, until the guest gives way.
+int private_copy_anywhere(int descriptor);
+// As `private_copy`, and closes the original. Passes a negative argument on as -1.
 int make_private(long descriptor);
 // Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
 // waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
