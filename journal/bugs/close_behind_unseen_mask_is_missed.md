@@ -9,6 +9,6 @@ By reading, this also covers such a process whose locks a security module refuse
 
 **Cost.** Under the backstop too, the JVM, Node and their like pay about 0.3 µs for each read, write and event on rings.
 
-**What remains.** By reading, a process with no generator can do the same by jumps to a `syscall` of libc's. To ask in every process would make each call on rings six times as slow.
+**What remains.** A process with no generator [can do the same](close_by_jump_behind_mask_is_missed.md) by jumps to a `syscall` of libc's. To ask in every process would make each call on rings six times as slow.
 
 **Test.** `tests/bugs/descriptors/close_behind_unseen_mask_is_missed.py`
