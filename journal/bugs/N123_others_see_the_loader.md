@@ -11,3 +11,5 @@ loader's 440 KiB, with no name for profilers, and the disguise would stay for th
 even to root.
 
 **Test.** `tests/bugs/loader/N123_others_see_the_loader.sh` is expected to fail.
+
+**The kernel's source** agrees. After `exec`, only `replace_mm_exe_file` changes that link and bars writes to the new file. It gives `EBUSY` while the old file is mapped, and `prctl` asks for a capability first. So a loader cannot cure this for an ordinary process.

@@ -13,3 +13,6 @@ So each fork of a busy Redis would make many readers copy their bytes out of fro
 The script turns keepalive on only after its fork, and still fails. By reading, so does a socket that leaves its slot for an `exec` or to be passed.
 
 **Test.** `tests/bugs/sockets/keepalive_ends_request_after_fork_in_pause.py`. On plain TCP the connection outlasts the pause.
+
+**An attempt.** We had every fork resend the last byte of each unread ring, with keepalive or without, and the script passed. But a fork then also froze the ring of a healthy reader that had merely not read yet, and sent it a segment.
+Every forking server would pay that for each busy connection, and `exec` and passing would still fail, so we did not keep it.

@@ -13,3 +13,5 @@ The call waits 5 s, and the socket then gives `ECONNRESET`.
 connections, or leave them running with no sandbox. Waiting for the agent without a limit would hang them.
 
 **Test.** `tests/bugs/sandboxes/sandbox_without_agent_loses_socket.py`, which is expected to fail.
+
+**An attempt.** We let the call wait for the agent without a limit. It was still blocked after 30 s, and returned with every byte once the agent ran again. With a stopped agent it would never return, so we did not keep it.
