@@ -6,8 +6,10 @@ A model found it by reading, as the third case of [this bug](resumed_partner_res
 
 **Tried and undone.** For a VM that had vanished between two hosts, the 1.1 s began no earlier than the first look at the partner's link. The script passed.
 But each migration of the partner is a first look by another agent, so the wait began again. `chaos` then failed seven runs of seven, with errors 2.0 to 2.7 s after a death in transit.
-It passed four of four without that rule. A late error after one migration is far likelier than this reset, so we took the rule out.
+By reasoning, a wait after every standstill or restart would fail it now and then too, since `chaos` gives a restart no extra time.
 
-**Left to try.** Apply the rule only when the agent itself has stood still or been replaced, and not after an arrival.
+**Fix.** The wait applies only to a VM that was last found with no link. A standstill no longer uses it up, and [the next worker inherits it](next_worker_resets_resumed_partner.md).
 
-**Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py` shows it.
+**What remains.** An agent that [has seen nothing of the pause](unseen_pause_resets_resumed_partner.md) still allows no time.
+
+**Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py`

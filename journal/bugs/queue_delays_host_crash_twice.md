@@ -17,4 +17,8 @@ There are two ways to count the depth only once, and neither is safe.
 
 `tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
+**What we built.** [A patch](../alternatives/remaining-faults/README.md) dates the silence from when the last packet entered the queue, and waits for no answers.
+Behind a queue of 1.0 s, the error then came after 1.88 to 1.93 s in three runs. But a cut of 0.9 s reset the connection in three runs of three, and in none of three without the patch.
+So the script passes only at the price of healthy connections. The first packet after a cut of 1 s leaves that queue 2 s after the cut began, whatever any agent asks.
+
 **Test.** `tests/bugs/crashes/queue_delays_host_crash_twice.py` shows it. `SecondFault.AHostsCrashBehindAStandingQueueTakesOneRoundTripMore` holds what was gained.

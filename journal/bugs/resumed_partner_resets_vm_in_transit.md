@@ -13,7 +13,7 @@
 The failed run's log was lost, and 360 more runs, six at a time on four cores, all passed. So a model found these cases by reading, and then forced each. We infer from the timing that the first was the one in that run.
 The cache of links serves only replies to queries, and had no part in it.
 
-**Fix.** A carrier counts once its link is running. The agent looks as soon as its first questions have gone unanswered. The third case [is still open](held_up_agent_resets_resumed_partner.md).
+**Fix.** A carrier counts once its link is running. The agent looks as soon as its first questions have gone unanswered. The third case [has its own entry](held_up_agent_resets_resumed_partner.md).
 
 **Wrong guess.** We first began the 1.1 s at the first look for every peer that only its own silence condemns. In the simulation, that made errors late for a host's crash beside an agent's restart.
 

@@ -18,4 +18,6 @@ this that a queue caused [is cured](../asking-the-peers-agent.md#a-vm-that-may-b
 | `vm arrive` before the source's process ends | Kept | Not run |
 
 Until the third second, the script and that death are the same commands and the same packets. So no rule can keep the one and reset the other within 2 s.
+`Lookalikes.ADeathInTransitAndAPauseBeforeTheAnnouncement` plays both, and checks that the same packets reach the partner's host at the same times for 2 s.
+The script's program does live on in its old namespace, but only because a lab moves a link and no memory. After a true migration the source has nothing left to look at.
 Only the orchestrator knows more, and it needs no new command to say so: `vm arrive` works on a VM that is still paused.

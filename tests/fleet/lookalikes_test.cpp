@@ -19,11 +19,13 @@ struct Story {
   std::function<void(Simulation&)> death;
   std::function<void(Simulation&)> lookalike;
   std::function<void(Simulation&, bool lives)> end;  // of the second fault, once the error is due
+  Time patience = kPatience;
 };
 
 // Everything that host 0 can observe, with its time.
 std::vector<std::string> play(const Story& story, bool lives) {
-  Simulation fleet(3, 2, test_seed(), {.clocks_differ = true, .note_condemned = false});
+  Simulation fleet(3, 2, test_seed(),
+                   {.clocks_differ = true, .note_condemned = false, .patience = story.patience});
   const size_t socket = fleet.connect(0, 1);
   if (story.before) story.before(fleet);
   fleet.run(3s);
@@ -76,6 +78,21 @@ TEST(Lookalikes, ADeathInTransitAndALateAnnouncementWhileThePartnerIsPaused) {
                 .death = die_in_transit,
                 .lookalike = move_unannounced,
                 .end = [](Simulation& fleet, bool) { pause(fleet, 0, false); }});
+}
+
+// Here the usual patience gives the error in time, and so resets the living peer's connection.
+TEST(Lookalikes, ADeathInTransitAndAPauseBeforeTheAnnouncement) {
+  const auto move_and_pause = [](Simulation& fleet) {
+    move_unannounced(fleet);
+    pause(fleet, 1);
+  };
+  expect_alike({.death = die_in_transit,
+                .lookalike = move_and_pause,
+                .end =
+                    [](Simulation& fleet, bool lives) {
+                      if (lives) fleet.arrive(fleet.run_of(1), 2);
+                    },
+                .patience = 3s});
 }
 
 TEST(Lookalikes, ADeathInTransitAndAnArrivalBehindAThirdHostsQueue) {

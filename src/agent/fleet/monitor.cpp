@@ -225,7 +225,25 @@ void CrashMonitor::tick() {
   if (!node_.is_overloaded() && was_overloaded) log::info("fleet_overload_ended", {});
   await_tick(node_.next_tick());
   store_.save_suspects(node_.membership().suspects());
+  for (auto& [name, vm] : vms_) vm.unplugged_ticks = std::max(vm.unplugged_ticks - 1, 0);
+  save_unplugged();
   commit();
+}
+
+void CrashMonitor::note_unplugged(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = vms_.find(name);
+  if (found != vms_.end() && std::exchange(found->second.unplugged_ticks, kAskingThroughACut / kTick) == 0)
+    save_unplugged();
+}
+
+void CrashMonitor::save_unplugged() {
+  if (!has_resumed_) return;
+  std::set<uint64_t> unplugged;
+  for (const auto& [name, vm] : vms_) {
+    if (vm.unplugged_ticks > 0 || steady_now() < vm.reconnected_by) unplugged.insert(vm.resident.incarnation);
+  }
+  store_.save_unplugged(unplugged);
 }
 
 Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time heard) {
@@ -237,7 +255,9 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   if (identity_.alone) note_heard_alone(peer, heard);
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.
   const bool is_covered = !vm.is_host && strangers_.covers(peer);
-  const Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
+  Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
+  if (own.presumption == Presumption::kLost && own.rests_on_asking && steady_now() < vm.reconnected_by)
+    own.presumption = Presumption::kInDoubt;
   if (!is_covered && (vm.is_host || !strangers_.may_have_succeeded(peer, steady_now()))) return own;
   const Ruling ruling = strangers_.rule(peer.address, vm, steady_now());
   lock.unlock();

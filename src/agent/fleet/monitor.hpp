@@ -124,6 +124,9 @@ class CrashMonitor {
     bool is_host;
     NetnsName netns;
     bool is_being_dumped = false;
+    // Set when it is found with no link. Ticks count it down, so a standstill does not.
+    int unplugged_ticks = 0;
+    Time reconnected_by = kNever;  // if the last worker left it so
   };
 
   void add(const MonitoredVm& vm, Arrival arrival, bool departed);
@@ -131,6 +134,8 @@ class CrashMonitor {
   std::vector<AddressRecord> hosted(const Resident& vm);
   void withdraw_doubts(Time now);
   void note_heard_alone(const AddressKey& peer, Time heard);
+  void note_unplugged(const std::string& name);
+  void save_unplugged();
   void commit();
   void receive();
   void await_datagrams();
@@ -165,6 +170,7 @@ class CrashMonitor {
   Time next_tick_ = kForever;  // as last given to the timer
   bool has_resumed_ = false;   // until then, VMs that died unseen have yet to be restored
   const Time inherited_watch_ = store_.last_pulse();
+  const std::set<uint64_t> left_unplugged_ = store_.last_unplugged();
   std::future<std::set<Address>> own_addresses_ = base::JobQueue().start(own_addresses);
   std::set<pid_t> found_ended_;  // at this worker's start
 
@@ -174,7 +180,8 @@ class CrashMonitor {
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, std::bind_front(&CrashMonitor::anchor_ended, this),
                    std::bind_front(&Store::save_pulse, &store_)};
-  Sweeper sweeper_{std::bind_front(&CrashMonitor::rule, this), std::bind_front(&CrashMonitor::relay, this)};
+  Sweeper sweeper_{std::bind_front(&CrashMonitor::rule, this), std::bind_front(&CrashMonitor::relay, this),
+                   std::bind_front(&CrashMonitor::note_unplugged, this)};
   Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&CrashMonitor::overheard, this)};
   std::jthread thread_;
 };

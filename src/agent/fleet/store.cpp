@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <iterator>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -19,6 +20,7 @@ constexpr const char* kNextLog = "fleet.log.new";
 constexpr const char* kDoubts = "fleet.doubts";
 constexpr const char* kHost = "fleet.host";
 constexpr const char* kPulse = "fleet.pulse";
+constexpr const char* kUnplugged = "fleet.unplugged";
 constexpr std::array kOlderRecords{"fleet.records", "fleet.recent"};
 constexpr const char* kOlderDepartures = "fleet.departures";  // where a missing VM is given as dead
 
@@ -167,6 +169,15 @@ void Store::save_suspects(const std::vector<Membership::Suspect>& hosts) {
 
 void Store::save_address(const Address& address) const {
   write(kHost, {address.bytes.begin(), address.bytes.end()});
+}
+
+void Store::save_unplugged(const std::set<uint64_t>& vms) {
+  if (vms != unplugged_ && write(kUnplugged, fmt::format("{}", fmt::join(vms, " ")))) unplugged_ = vms;
+}
+
+std::set<uint64_t> Store::last_unplugged() const {
+  std::istringstream numbers(read(kUnplugged));
+  return {std::istream_iterator<uint64_t>(numbers), {}};
 }
 
 void Store::save_pulse(Time now) const {

@@ -10,7 +10,8 @@
 //   kFailed     does nothing, after an error        kRewriting, a little later
 //
 // fleet.doubts has the hosts that have stopped answering, and fleet.host this one's address. fleet.pulse says
-// when the VMs' processes were last watched. Each file begins with a line that gives the format and the boot.
+// when the VMs' processes were last watched, and fleet.unplugged which VMs have just been found with no link.
+// Each file begins with a line that gives the format and the boot.
 #pragma once
 
 #include <filesystem>
@@ -37,6 +38,9 @@ class Store {
   void save(const std::vector<AddressRecord>& changed, const Directory& directory, Time now);
   void save_suspects(const std::vector<Membership::Suspect>& hosts);
   void save_address(const Address& address) const;
+  // By their incarnations.
+  void save_unplugged(const std::set<uint64_t>& vms);
+  [[nodiscard]] std::set<uint64_t> last_unplugged() const;
   // When the VMs' processes were last being watched. Any thread may call these two.
   void save_pulse(Time now) const;
   [[nodiscard]] Time last_pulse() const;
@@ -62,6 +66,7 @@ class Store {
   Time next_look_ = kNever;
   bool has_warned_ = false;
   std::optional<std::vector<Membership::Suspect>> suspects_;  // as last saved
+  std::set<uint64_t> unplugged_ = last_unplugged();           // the same
 };
 
 }  // namespace nearwire::fleet

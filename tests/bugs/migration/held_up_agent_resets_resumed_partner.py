@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a VM's pause ends while its agent stands still, its connection to a peer that has migrated unannounced can be reset.
-# Harm: reset
-# Rank: 62
-# Why: Allowing a second for ARP after every first look at a link makes errors late for a partner that migrates.
+# Status: fixed
 """A server migrates and is not announced, while its client is paused. The client resumes just after losing an ARP
 request, and its agent stands still until then. The connection is healthy, and must be kept.
 

@@ -126,11 +126,12 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   return orders;
 }
 
-// Nothing was asked while the agent stood still.
+// Nothing was asked while the agent stood still, and a link that was down may have come back at the very end.
 void SweepPlanner::OpenCase::discount(Time lost) {
   if (asked_since) *asked_since += lost;
   if (unanswered_since) *unanswered_since += lost;
   for (auto& [cookie, questioning] : asked) questioning.began += lost;
+  if (looks_to_trust_link > 0) unplugged += lost;
 }
 
 // A link may have come back at the very end of the first look that finds it, which can wait long for a lock.

@@ -48,10 +48,11 @@ using Vm = std::shared_ptr<Member>;
 // The mutex is over all of it, and over each Member but for its check and its census. Nothing under it waits.
 class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
  public:
-  Schedule(Consult consult, Relay relay)
+  Schedule(Consult consult, Relay relay, Unplugged unplugged)
       : context(new CheckContext{.host = Translator(base::current_netns().get()),
                                  .consult = std::move(consult),
-                                 .relay = std::move(relay)}) {}
+                                 .relay = std::move(relay),
+                                 .unplugged = std::move(unplugged)}) {}
 
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "nearwire-check");
@@ -267,8 +268,8 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
   bool is_stopped_ = false;
 };
 
-Sweeper::Sweeper(Consult consult, Relay relay)
-    : schedule_(std::make_shared<Schedule>(std::move(consult), std::move(relay))),
+Sweeper::Sweeper(Consult consult, Relay relay, Unplugged unplugged)
+    : schedule_(std::make_shared<Schedule>(std::move(consult), std::move(relay), std::move(unplugged))),
       timer_(std::bind_front(&Schedule::run, schedule_)) {}
 
 Sweeper::~Sweeper() {
@@ -279,6 +280,7 @@ Sweeper::~Sweeper() {
   const std::lock_guard lock(schedule_->context->consulting);
   schedule_->context->consult = nullptr;
   schedule_->context->relay = nullptr;
+  schedule_->context->unplugged = nullptr;
 }
 
 void Sweeper::add(const std::string& name, uint64_t tenant, int netns, const std::vector<AddressKey>& keys) {

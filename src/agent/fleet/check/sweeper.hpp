@@ -36,6 +36,9 @@ class Sweeper {
   // Takes what a VM's check asks of other agents or replies to them, on the same terms.
   using Relay = std::function<void(const std::string& vm, std::vector<SocketQuery> queries)>;
 
+  // Is told each time that a sweep finds a VM with no link, on the same terms.
+  using Unplugged = std::function<void(const std::string& vm)>;
+
   struct Counts {
     uint64_t reset;       // sockets
     uint64_t challenged;  // the same
@@ -44,7 +47,7 @@ class Sweeper {
   };
 
   // Construct it in the host's network namespace.
-  explicit Sweeper(Consult consult, Relay relay = {});
+  explicit Sweeper(Consult consult, Relay relay = {}, Unplugged unplugged = {});
   ~Sweeper();
   Sweeper(const Sweeper&) = delete;
   Sweeper& operator=(const Sweeper&) = delete;

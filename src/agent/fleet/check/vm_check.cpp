@@ -38,6 +38,11 @@ void CheckContext::pass_on(const std::string& vm, uint64_t tenant, std::vector<S
   if (relay) relay(vm, std::move(queries));
 }
 
+void CheckContext::note_unplugged(const std::string& vm) {
+  const std::shared_lock lock(consulting);
+  if (unplugged) unplugged(vm);
+}
+
 VmCheck::VmCheck(std::shared_ptr<CheckContext> context, std::string name, uint64_t tenant,
                  std::shared_ptr<Translator> vm, std::vector<AddressKey> keys)
     : context_(std::move(context)),
@@ -108,8 +113,11 @@ void VmCheck::sweep() {
   const auto consult = [this](const Address& peer, Time heard) {
     return context_->rule(name_, {tenant_, peer}, heard);
   };
+  bool is_unplugged = false;
+  listing.is_unplugged = [&, look = listing.is_unplugged] { return is_unplugged = look(); };
   const Time now = steady_now();
   const SweepOrders orders = planner_.sweep(scope, listing, consult, now);
+  if (is_unplugged) context_->note_unplugged(name_);
   const size_t reset = territory_.carry_out(orders);
   const bool was_slow = steady_now() - now >= kSlowSending;
   context_->pass_on(name_, tenant_, territory_.queries_about(orders, now));

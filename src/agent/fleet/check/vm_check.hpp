@@ -14,11 +14,13 @@ namespace nearwire::fleet {
 struct CheckContext {
   Ruling rule(const std::string& vm, const AddressKey& peer, Time heard);
   void pass_on(const std::string& vm, uint64_t tenant, std::vector<SocketQuery> queries);
+  void note_unplugged(const std::string& vm);
 
   Translator host;
-  std::shared_mutex consulting{};  // over the next two
+  std::shared_mutex consulting{};  // over the next three
   Sweeper::Consult consult;
   Sweeper::Relay relay;
+  Sweeper::Unplugged unplugged{};
   DeadConnections dead{};
   std::atomic<uint64_t> reset = 0;
   std::atomic<uint64_t> challenged = 0;
