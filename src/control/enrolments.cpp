@@ -60,6 +60,26 @@ std::vector<Enrolment> read_files(const fs::path& state_folder, const char* exte
   return all;
 }
 
+struct AgentsVms {
+  std::set<std::string> names;  // see Enrolments::names_at_agent
+  std::string occupant;         // the one among them that has the namespace, if any
+};
+
+AgentsVms vms_at_agent(const fs::path& state_folder, const fs::path& own_netns) try {
+  AgentsVms vms;
+  const nlohmann::json status = Client::if_running(state_folder).status();
+  for (const auto& vm : status.at("vms")) {
+    std::error_code absent;
+    const bool is_there = fs::equivalent(vm.value("netns", ""), own_netns, absent);
+    if (is_there && vm.value("discovered", false)) continue;
+    vms.names.insert(vm.at("name").get<std::string>());
+    if (is_there) vms.occupant = vm.at("name");
+  }
+  return vms;
+} catch (const std::runtime_error&) {
+  return {};  // an agent that is away or frozen adds a number itself
+}
+
 }  // namespace
 
 Addresses without(Addresses all, const Addresses& some) {
@@ -237,17 +257,8 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
   }
 }
 
-std::set<std::string> Enrolments::names_at_agent(const fs::path& own_netns) const try {
-  std::set<std::string> names;
-  const nlohmann::json status = Client::if_running(state_folder_).status();
-  for (const auto& vm : status.at("vms")) {
-    std::error_code absent;
-    if (!vm.value("discovered", false) || !fs::equivalent(vm.value("netns", ""), own_netns, absent))
-      names.insert(vm.at("name").get<std::string>());
-  }
-  return names;
-} catch (const std::runtime_error&) {
-  return {};  // an agent that is away or frozen adds a number itself
+std::set<std::string> Enrolments::names_at_agent(const fs::path& own_netns) const {
+  return vms_at_agent(state_folder_, own_netns).names;
 }
 
 // Names must differ, since the agent takes a second VM of the same name for a restart of the first.
@@ -334,15 +345,20 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     std::ranges::copy(enrolment.addresses, std::back_inserter(enrolment.vm.addresses));
   } else {
     clear_leftovers(vm);
-    const std::set<std::string> names = names_at_agent(vm.netns);
+    const auto [names, occupant] = vms_at_agent(state_folder_, vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
       return enrol(holder, network, vm, chosen);
     enrolment.vm.name = name_for(vm.name, names);
+    // It runs in an operator's VM, which a file with addresses would register again under another name.
+    const bool is_visitor = network.empty() && !occupant.empty();
+    if (is_visitor && !chosen.tenant) return;
     // It makes no VM, and only holds the tenant for any that comes later.
-    if (chosen.only_joins || (vm.addresses.empty() && network.empty())) {
+    if (is_visitor || chosen.only_joins || (vm.addresses.empty() && network.empty())) {
       enrolment.addresses = enrolment.vm.addresses = {};
       store(all_.emplace_back(enrolment));
-      return note_with_agent(enrolment, "note_choice");
+      note_with_agent(enrolment, "note_choice");
+      if (is_visitor) base::fail("it shares the network of {}, and so its tenant", occupant);
+      return;
     }
   }
   store(all_.emplace_back(enrolment));

@@ -507,8 +507,8 @@ json Host::add(const json& request, Registry::Entrance entrance) {
         order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name);
     if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
-    const bool is_unknown = !is_automatic && !is_ordered && earlier == nullptr && waiting.empty() &&
-                            chosen == nullptr && !containers_.is_removed(cookie);
+    const bool is_unknown = !is_automatic && !is_ordered && (earlier == nullptr || earlier->discovered) &&
+                            waiting.empty() && chosen == nullptr && !containers_.is_removed(cookie);
     const bool arrives = entrance == Registry::Entrance::kArrived;
     if (const auto tenant = is_unknown ? tenant_by_name(spec.name, arrives) : std::nullopt) {
       spec.tenant = *tenant;

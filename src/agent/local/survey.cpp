@@ -28,6 +28,7 @@ void find_mailbox(FoundGuest& guest, const std::shared_ptr<const Process>& proce
     bell = borrow_bell(*process, *mailbox);
   }
   guest.bell = IdleGuests::bell_of(*process, mailbox->bell_descriptor.load());
+  guest.bell.is_of_last_release = mailbox->wire_version != wire::kVersion;
   guest.mailbox = memfd;
   guest.pager = std::make_shared<Pager>(std::move(mailbox), std::move(bell), closings);
 }

@@ -36,7 +36,7 @@ struct FoundGuest {
   std::shared_ptr<Pager> pager{};  // null if it has no mailbox that this agent understands
   std::vector<FoundChannel> channels{};
   std::optional<Files> files{};  // if a channel of its own might be adopted. Only then has the pager a bell
-  IdleGuests::Bell bell{};       // if it speaks this agent's version
+  IdleGuests::Bell bell{};       // if it has a pager
 };
 
 // The CPU time that one errand may spend on a VM's mappings. It is several times what a VM at all its limits

@@ -147,10 +147,11 @@ bool Explainer::is_held_by_idle_guest(const Vm& vm, uint32_t inode) {
   // With no door, the guests could not reach the agent if they tried.
   if (is_new && vm.has_door) {
     int64_t left = 4096;
-    local_.site(vm.id).idle_guests.each([&](const Process& process) {
+    const auto note_files = [&](const Process& process) {
       process.each_descriptor([&](int, std::string_view file) { files.emplace(file), --left; }, left);
       return left > 0;
-    });
+    };
+    local_.site(vm.id).idle_guests.each(note_files, false);
   }
   return files.contains(fmt::format("socket:[{}]", inode));
 }
