@@ -54,9 +54,9 @@ std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie
   const auto& members = registry_.members();
   for (const auto& [name, member] : members) {
     if (member->netns_cookie != netns_cookie) continue;
-    // An operator's VM may merely have a name like that.
-    const bool is_numbered = name.starts_with(chosen + "-") && (!is_container || !member->enrolments.empty());
-    if (name == chosen || is_numbered) return name;
+    // An operator may have given a container's VM any name, and another VM one that looks numbered.
+    if (name == chosen || (is_container ? !member->enrolments.empty() : name.starts_with(chosen + "-")))
+      return name;
   }
   return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
 }

@@ -119,6 +119,25 @@ std::vector<control::Enrolment> filed_in(const std::filesystem::path& state_fold
   return found;
 }
 
+// A container that an operator has given a tenant may start after another in its namespace.
+void inherit_from_joiner(Registry& registry, Orders& orders, Containers& containers,
+                         const std::string& name) {
+  if (!registry.members().contains(name)) return;
+  const VmRecord vm = registry.vm(name).record();
+  if (!registry.vm(name).is_here() || vm.enrolments.empty() || orders.with_tenant(vm.netns_cookie) != nullptr)
+    return;
+  control::VmSpec enrolled = vm.enrolments[0].vm;
+  enrolled.name = name;
+  enrolled.netns = vm.spec.netns;
+  orders.amend(enrolled, vm.netns_cookie, vm.enrolments);
+  if (orders.with_tenant(vm.netns_cookie) == nullptr || enrolled.tenant == vm.spec.tenant) return;
+  control::VmSpec spec = vm.spec;
+  spec.tenant = enrolled.tenant;
+  spec.incarnation = 0;
+  containers.admit(spec, vm.netns_cookie);
+  registry.note_enrolments(name, vm.enrolments);
+}
+
 }  // namespace
 
 Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration,
@@ -601,7 +620,9 @@ json Host::obey(const std::string& command, const json& request) {
       return add(request, Registry::Entrance::kAdded);
     if (containers_.stays_removed(request.value("container", uint64_t{0}), request.at("enrolments")))
       save_own_records();
-    return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
+    registry_.note_enrolments(name(), request.at("enrolments"));
+    inherit_from_joiner(registry_, orders_, containers_, name());
+    return json::object();
   }
   if (command == "note_choice") return json::object();  // which `answer` does for every command
   if (command == "recall_holders") return containers_.holders_on(request.at("network"));

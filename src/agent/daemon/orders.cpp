@@ -71,6 +71,14 @@ Orders::Orders(RecordTable& table, const Registry& registry, const Records& stor
     : table_(table), registry_(registry) {
   for (const Order& order : stored.orders) orders_[order.netns_cookie] = order;
   for (const Grant& grant : stored.grants) grants_[RecordTable::key_of(grant)] = grant;
+  // An earlier build did not mark the host's grant.
+  for (const VmRecord& vm : stored.vms) {
+    const Grant* const known = vm.enrolments.empty() ? grant_of(vm.spec.name) : nullptr;
+    if (known == nullptr || grant_of_host() != nullptr || !is_hosts(vm.spec.netns)) continue;
+    Grant grant = *known;
+    grant.is_hosts = true;
+    put(grant);
+  }
   if (stored.has_orders) return;
   living_ = stored.vms.size() + stored.released.size();
   for (const auto* list : {&stored.vms, &stored.released}) {
