@@ -139,6 +139,11 @@ void depart_vm(const Options& options) {
   }
 }
 
+void show_warning(const json& answer) {
+  if (const std::string warning = answer.is_object() ? answer.value("warning", "") : ""; !warning.empty())
+    fmt::print(stderr, "nearwire: warning: {}\n", warning);
+}
+
 void arrive_vm(const Options& options, json request) {
   if (!options.images.empty()) {
     const auto saved = control::Checkpoint::read(options.images);
@@ -148,7 +153,7 @@ void arrive_vm(const Options& options, json request) {
     if (saved->has_tenant && request.value("keeps_tenant", false))
       request.update({{"tenant", saved->tenant}, {"keeps_tenant", false}});
   }
-  options.agent().call("arrive", request);
+  show_warning(options.agent().call("arrive", request));
 }
 
 CLI::App* add_hook(CLI::App& vm, const char* name, const char* description, Options& options) {
@@ -248,8 +253,7 @@ const Command kVm([](CLI::App& nearwire) {
   add->get_option("--qemu")->needs("--address")->excludes("--pid");
   add->callback([=] {
     const json added = add_vm(*options, *add);
-    if (const std::string warning = added.value("warning", ""); !warning.empty())
-      fmt::print(stderr, "nearwire: warning: {}\n", warning);
+    show_warning(added);
     std::cout << added.at("incarnation") << '\n';
   });
 

@@ -46,12 +46,14 @@ void outdate_if_run_on(const fs::path& images) {
 }
 
 // The VM of a container that has no enrolment, such as the host or a pod of containerd's. It may be null.
-json vm_around(int pid) {
+// `ends_with_it` is set if an operator has given the VM that process.
+json vm_around(int pid, bool& ends_with_it) {
   const std::string netns = netns_of(pid);
   const json status = agent().status();
   for (const json& vm : status.at("vms")) {
-    if (std::error_code absent; fs::equivalent(vm.value("netns", ""), netns, absent))
-      return {{"name", vm.at("name")}, {"container", cookie_of(netns)}};
+    if (std::error_code absent; !fs::equivalent(vm.value("netns", ""), netns, absent)) continue;
+    ends_with_it = vm.value("pid", 0) == pid;
+    return {{"name", vm.at("name")}, {"container", cookie_of(netns)}};
   }
   return nullptr;
 }
@@ -170,13 +172,14 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   if (!parts.empty()) attempt(call, [&] { save_parts(parts, images_of(call)); });
   attempt(call, [&] { bundle.prepare_export(); });
   json vm;
+  bool is_vms_process = false;
   base::Descriptor mark;
   std::optional<control::Enrolment> enrolment;
   attempt(call, [&] {
     enrolment = control::Enrolments(state_folder()).find_or_recall(holder_of(call));
     if (enrolment) vm = {{"name", enrolment->vm.name}, {"container", enrolment->netns_cookie}};
     if (parts.empty() || (enrolment && !enrolment->vm.addresses.empty())) return;
-    if (const json around = vm_around(state.at("pid")); !around.is_null()) vm = around;
+    if (const json around = vm_around(state.at("pid"), is_vms_process); !around.is_null()) vm = around;
   });
   const bool is_enrolled = enrolment.has_value();
   const fs::path images = images_of(call);
@@ -191,8 +194,8 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   attempt(call, [&] {
     mark = control::mark_runtime_at_work(vm.at("container"));
     // A VM that is not the container's stays here, so nobody need wait for it.
-    const Checkpoint made =
-        control::prepare_checkpoint(agent(), vm, images, is_enrolled ? limit : std::chrono::seconds());
+    const Checkpoint made = control::prepare_checkpoint(
+        agent(), vm, images, is_enrolled || is_vms_process ? limit : std::chrono::seconds());
     is_heard = true;
     allow_nearwires_locks(call, made);
     control::expect_detached(made.still_tied);
@@ -216,6 +219,7 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   attempt(call, [&] {
     if (has_left_vm && control::Enrolments(state_folder()).suspend(holder_of(call))) return;
     if (has_left_vm) attempt(call, note_dump);
+    if (status == 0 && !runs_on && !is_enrolled && is_vms_process) return void(agent().call("remove", vm));
     mark.reset();
     agent().call("arrive", vm);
   });

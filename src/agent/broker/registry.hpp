@@ -56,6 +56,10 @@ class Registry {
   [[nodiscard]] bool has_departed_owner(const control::VmSpec& spec) const {
     return with_.crashes.has_departed_owner(monitored(spec, 0));
   }
+  // Whether the fleet knows a VM that arrives, and only under other tenants than this.
+  [[nodiscard]] bool is_of_other_tenant(const control::VmSpec& spec) const {
+    return with_.crashes.is_of_other_tenant(monitored(spec, name_run(spec, true)));
+  }
 
   // registry.cpp
   // `done` is called once nothing is left to seal.

@@ -108,7 +108,13 @@ bool Containers::stays_removed(uint64_t netns_cookie, const std::vector<Enrolmen
 void Containers::note_choice(uint64_t netns_cookie, const std::vector<Enrolment>& enrolments) {
   const auto chooser = std::ranges::find_if(enrolments, &Enrolment::chose_tenant);
   chosen_tenants_.erase(netns_cookie);
-  if (chooser != enrolments.end()) chosen_tenants_.emplace(netns_cookie, chooser->vm.tenant);
+  if (chooser == enrolments.end()) return;
+  chosen_tenants_.emplace(netns_cookie, chooser->vm.tenant);
+  // With no address, it makes no VM that would take the place of discovery's.
+  const Vm* const vm = registry_.in_namespace(netns_cookie);
+  if (chooser->vm.addresses.empty() && vm != nullptr && vm->discovered && vm->is_here() &&
+      vm->spec.tenant != chooser->vm.tenant)
+    registry_.remove(std::string(vm->spec.name));
 }
 
 void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie) try {

@@ -533,6 +533,11 @@ json Host::add(const json& request, Registry::Entrance entrance) {
       spec.tenant = *tenant;
       keeps_tenant = false;
       answer["warning"] = warning_of_doubt(*orders_.grant_of(spec.name), *tenant);
+    } else if (is_unknown && arrives && spec.incarnation != 0 && registry_.is_of_other_tenant(spec)) {
+      spec.tenant = control::tenant_of_its_own(std::to_string(cookie));
+      log::warning("tenant_in_doubt", {{"name", spec.name}});
+      answer["warning"] = fmt::format(
+          "{} had a tenant on its last host, so it is in one of its own: give --tenant", spec.name);
     }
   }
   if (is_containers) {

@@ -99,6 +99,8 @@ class CrashMonitor {
   // Whether a running VM, on any host, has one of these addresses.
   [[nodiscard]] bool has_owner(const MonitoredVm& vm) const;
   [[nodiscard]] bool has_departed_owner(const MonitoredVm& vm) const;
+  // Whether that run is on record, and only under other tenants.
+  [[nodiscard]] bool is_of_other_tenant(const MonitoredVm& vm) const;
 
   // The callbacks of a Sweeper, which may be inside the VM.
   Ruling rule(const std::string& name, const AddressKey& peer, Time heard);

@@ -334,6 +334,18 @@ bool CrashMonitor::has_departed_owner(const MonitoredVm& vm) const {
   });
 }
 
+bool CrashMonitor::is_of_other_tenant(const MonitoredVm& vm) const {
+  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> tenants;
+  for (const Address& address : vm.addresses) {
+    for (const Directory::Dossier* known : node_.directory().with_address(address)) {
+      if (known->record.incarnation == vm.incarnation && known->record.fate != VmFate::kRemoved)
+        tenants.insert(known->record.key.tenant);
+    }
+  }
+  return !tenants.empty() && !tenants.contains(hash_of(vm.tenant));
+}
+
 // Those of its records that still have it running here.
 std::vector<AddressRecord> CrashMonitor::hosted(const Resident& vm) {
   std::vector<AddressRecord> records;
