@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 10
 # Needs: quiet
 """A server migrates to a host whose uplink has a queue of 3.6 s, in which its announcement waits. The worker of its
 client's host is killed meanwhile. In some runs the next one gives the server up before it has the announcement,

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 30
 """The supervisor is killed, three times. The totals lack the bytes that were counted since each last copy.
 
 Control: the worker is killed.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Runs: 10
 """A relay takes 0.2 ms for each packet. A non-blocking client makes each request as soon as it has the last reply,
 and sends one by TCP, as a spill would. Most of the next 100 must go by ring.
 
