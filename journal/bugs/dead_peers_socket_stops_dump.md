@@ -8,6 +8,6 @@
 **Cause.** `keep_own_name` in `src/guest/socket/lost_bytes.cpp` stores the socket's name in lasting marks. Those are file locks, and the departure leaves them.
 By reading, the mark for a reset that a write has taken does the same. We have not run that case.
 
-**Not fixed.** It was found late, and no cure has been tried. CRIU's message suggests `--file-locks`, which we have not run on this case.
+**Not fixed.** With `--file-locks` the dump succeeds, which we ran, and the runtimes add that option by themselves. We built no cure. The marks are how a later holder, after a fork or an `exec`, learns the socket's name and its reset, so to drop them at a departure would trade a refused dump for a wrong answer.
 
 **Test.** `tests/bugs/migration/dead_peers_socket_stops_dump.py`

@@ -6,7 +6,7 @@
 
 **Cause.** The agent had refused the container's enrolment, but its file stayed.
 
-**Fix.** The runtime enrols no container whose namespace is an operator's VM. One that names a tenant gets a file with no address, which registers nothing.
+**Fix.** The runtime enrols no container whose namespace is an operator's VM.
 A container that starts there while no agent runs still gets a whole file, since nothing tells its runtime of that VM.
 
 **Test.** `tests/bugs/isolation/reload_undoes_removal_of_operators_namespace.py`

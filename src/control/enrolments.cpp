@@ -62,7 +62,7 @@ std::vector<Enrolment> read_files(const fs::path& state_folder, const char* exte
 
 struct AgentsVms {
   std::set<std::string> names;  // see Enrolments::names_at_agent
-  std::string occupant;         // the one among them that has the namespace, if any
+  bool has_path = false;        // one of them was registered by a path that now names the namespace
 };
 
 AgentsVms vms_at_agent(const fs::path& state_folder, const fs::path& own_netns) try {
@@ -73,11 +73,20 @@ AgentsVms vms_at_agent(const fs::path& state_folder, const fs::path& own_netns) 
     const bool is_there = fs::equivalent(vm.value("netns", ""), own_netns, absent);
     if (is_there && vm.value("discovered", false)) continue;
     vms.names.insert(vm.at("name").get<std::string>());
-    if (is_there) vms.occupant = vm.at("name");
+    vms.has_path |= is_there;
   }
   return vms;
 } catch (const std::runtime_error&) {
   return {};  // an agent that is away or frozen adds a number itself
+}
+
+// The VM that has the namespace, unless it is only discovery's.
+std::optional<VmSpec> occupant_of(const fs::path& state_folder, uint64_t netns_cookie) try {
+  const nlohmann::json vm =
+      Client::if_running(state_folder).call("occupant", {{"netns_cookie", netns_cookie}});
+  return vm.contains("name") ? std::optional(vm.get<VmSpec>()) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -345,20 +354,22 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     std::ranges::copy(enrolment.addresses, std::back_inserter(enrolment.vm.addresses));
   } else {
     clear_leftovers(vm);
-    const auto [names, occupant] = vms_at_agent(state_folder_, vm.netns);
+    const auto [names, has_path] = vms_at_agent(state_folder_, vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
       return enrol(holder, network, vm, chosen);
     enrolment.vm.name = name_for(vm.name, names);
-    // It runs in an operator's VM, which a file with addresses would register again under another name.
-    const bool is_visitor = network.empty() && !occupant.empty();
-    if (is_visitor && !chosen.tenant) return;
+    // It runs in an operator's VM, which a file would register again under another name.
+    if (const auto occupant =
+            network.empty() && has_path ? occupant_of(state_folder_, cookie) : std::nullopt) {
+      if (chosen.tenant && occupant->tenant != vm.tenant)
+        base::fail("it shares the network of {}, and so its tenant {}", occupant->name, occupant->tenant);
+      return;
+    }
     // It makes no VM, and only holds the tenant for any that comes later.
-    if (is_visitor || chosen.only_joins || (vm.addresses.empty() && network.empty())) {
+    if (chosen.only_joins || (vm.addresses.empty() && network.empty())) {
       enrolment.addresses = enrolment.vm.addresses = {};
       store(all_.emplace_back(enrolment));
-      note_with_agent(enrolment, "note_choice");
-      if (is_visitor) base::fail("it shares the network of {}, and so its tenant", occupant);
-      return;
+      return note_with_agent(enrolment, "note_choice");
     }
   }
   store(all_.emplace_back(enrolment));

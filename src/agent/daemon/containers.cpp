@@ -252,9 +252,22 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
     admit(enrolled, enrolments[0].netns_cookie);
   } else if (const Vm& vm = registry_.vm(name); !vm.is_away()) {
     control::VmSpec spec = vm.spec;
-    const Addresses lost = without(without(spec.addresses, enrolled.addresses), present_in(vm));
+    // Then its addresses are all an operator's, and its link may be yet to come.
+    const bool is_wired_by_hand =
+        !enrolments.empty() && enrolled.addresses.empty() &&
+        (vm.enrolments.empty() || vm.enrolments[0].vm.addresses.empty()) &&
+        std::ranges::all_of(enrolments, [](const Enrolment& each) { return each.network.empty(); });
+    const Addresses lost =
+        is_wired_by_hand ? Addresses() : without(without(spec.addresses, enrolled.addresses), present_in(vm));
     Addresses gained = without(enrolled.addresses, spec.addresses);
     gained = without(gained, without(gained, present_in(vm)));
+    // A container that has joined it may have brought an operator's tenant.
+    if (const Order* const order = orders_.with_tenant(vm.netns_cookie);
+        order != nullptr && order->is_inherited && order->tenant != spec.tenant) {
+      spec.tenant = order->tenant;
+      spec.incarnation = 0;
+      admit(spec, vm.netns_cookie);
+    }
     if (!gained.empty()) {
       std::ranges::copy(gained, std::back_inserter(spec.addresses));
       make_way_for(spec);

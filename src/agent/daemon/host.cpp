@@ -630,6 +630,10 @@ json Host::obey(const std::string& command, const json& request) {
     return json::object();
   }
   if (command == "note_choice") return json::object();  // which `answer` does for every command
+  if (command == "occupant") {
+    const Vm* const vm = registry_.in_namespace(request.at("netns_cookie"));
+    return vm != nullptr && !vm->discovered ? json(vm->spec) : json::object();
+  }
   if (command == "recall_holders") return containers_.holders_on(request.at("network"));
   if (command == "recall_enrolments")
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));

@@ -55,6 +55,25 @@ std::string name_asked_for(const std::string& vm, const Orders::Enrolments& enro
   return vm;
 }
 
+// What the container would have with no order. A pod's next run starts without its member's choice.
+std::string tenant_given_to(const Orders::Enrolments& enrolments) {
+  if (enrolments.empty()) return "";
+  const auto is_members_choice = [](const Enrolment& each) { return each.chose_tenant && !each.is_infra; };
+  return std::ranges::any_of(enrolments, &Enrolment::is_infra) &&
+                 std::ranges::any_of(enrolments, is_members_choice)
+             ? control::machines_tenant()
+             : enrolments[0].vm.tenant;
+}
+
+// It says only that its container replaces no namesake.
+Grant exemption_for(const Orders::Enrolments& enrolments) {
+  return {"", enrolments[0].vm.tenant, holders_of(enrolments), enrolments[0].vm.tenant};
+}
+
+bool is_exemption(const Grant& grant) {
+  return grant.name.empty() && grant.tenant == grant.given;
+}
+
 bool is_hosts(const std::string& netns) {
   std::error_code absent;
   return std::filesystem::equivalent(netns, "/proc/1/ns/net", absent);
@@ -115,7 +134,7 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
 }
 
 void Orders::note_grant(const VmRecord& vm) {
-  const std::string given = vm.enrolments.empty() ? "" : vm.enrolments[0].vm.tenant;
+  const std::string given = tenant_given_to(vm.enrolments);
   const bool is_default = vm.spec.tenant == given;
   Grant grant{vm.spec.name, vm.spec.tenant, holders_of(vm.enrolments), given};
   grant.is_hosts = is_hosts(vm.spec.netns);
@@ -131,8 +150,18 @@ void Orders::note_grant(const VmRecord& vm) {
   });
   const std::string asked = name_asked_for(vm.spec.name, vm.enrolments);
   if (!vm.enrolments.empty()) grant.aliases = {asked};
-  if (!is_default) return put(grant);
-  if (!vm.enrolments.empty()) release_name(asked), release_name(vm.spec.name);
+  if (!is_default) put(grant);
+  if (vm.enrolments.empty()) return;
+  if (is_default) {
+    release_name(vm.spec.name);
+    if (asked != vm.spec.name) put(exemption_for(vm.enrolments));
+    return;
+  }
+  for (const auto& [name, other] : registry_.members()) {
+    if (name != vm.spec.name && !other->enrolments.empty() && with_tenant(other->netns_cookie) == nullptr &&
+        name_asked_for(name, other->enrolments) == asked)
+      put(exemption_for(other->enrolments));
+  }
 }
 
 // The containers that had the name keep their tenants, since they may have been renamed.
@@ -217,6 +246,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   const bool has_chosen = std::ranges::any_of(enrolments, &Enrolment::chose_tenant);
   std::set<std::string> tenants;
   bool has_namesake = false;
+  bool is_exempt = false;
   const Order* const earlier = with_tenant(netns_cookie);
   const std::string asked = name_asked_for(container.name, enrolments);
   // One that was here before its namesake got a tenant replaces nobody.
@@ -224,6 +254,10 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
+    if (is_exemption(each)) {
+      is_exempt |= is_random(id);
+      continue;
+    }
     const bool is_alike = each.given == container.tenant;
     if (is_random(id) || (!id.empty() && is_alike)) tenants.insert(each.tenant);
     if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
@@ -244,7 +278,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
     tenants.insert(container.tenant);
   }
   const std::string own = control::tenant_of_its_own(std::to_string(netns_cookie));
-  if (tenants.empty() && !has_namesake) {
+  if (tenants.empty() && (!has_namesake || is_exempt)) {
     if (earlier != nullptr && has_chosen && earlier->tenant == own) erase(netns_cookie);
     return;
   }
