@@ -424,6 +424,8 @@ void Enrolments::withdraw(const Enrolment& leaving) {
   const bool takes_link = !leaving.network.empty() && !leaving.addresses.empty();
   const auto shares_namespace = [cookie](const Enrolment& each) { return each.netns_cookie == cookie; };
   erase_if([&](const Enrolment& each) { return each.holder == leaving.holder; });
+  // The one whose path the agent has comes first.
+  std::ranges::stable_sort(all_, {}, &Enrolment::joined);
   const auto found = std::ranges::find_if(
       all_, [&](const Enrolment& each) { return shares_namespace(each) && is_alive(each); });
   if (found == all_.end()) {

@@ -516,8 +516,7 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     const Order* const order = orders_.with_tenant(cookie);
     const auto removed =
         std::ranges::find(records_.removed_containers, cookie, &control::Enrolment::netns_cookie);
-    const std::string* const chosen = containers_.chosen_tenant(cookie);
-    if (chosen != nullptr) spec.tenant = *chosen;
+    if (const std::string* const chosen = containers_.chosen_tenant(cookie)) spec.tenant = *chosen;
     if (removed != records_.removed_containers.end()) spec.tenant = removed->vm.tenant;
     if (!waiting.empty()) spec.tenant = waiting[0].vm.tenant;
     if (const Grant* const grant = is_automatic && !is_containers ? orders_.grant_of_host() : nullptr)
@@ -527,7 +526,7 @@ json Host::add(const json& request, Registry::Entrance entrance) {
     if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
     const bool is_unknown = !is_automatic && !is_ordered && (earlier == nullptr || earlier->discovered) &&
-                            waiting.empty() && chosen == nullptr && !containers_.is_removed(cookie);
+                            waiting.empty() && !containers_.is_removed(cookie);
     const bool arrives = entrance == Registry::Entrance::kArrived;
     if (const auto tenant = is_unknown ? tenant_by_name(spec.name, arrives) : std::nullopt) {
       spec.tenant = *tenant;
@@ -568,7 +567,11 @@ json Host::add(const json& request, Registry::Entrance entrance) {
   const Vm& added = registry_.vm(spec.name);
   for (const std::string address : request.value("disconnected_from", json::array()))
     crashes_.note_disconnection(spec.name, sockets::Address::parse(address));
-  if (!is_automatic) orders_.note(added.record(), !keeps_tenant);
+  // A container's own choice ends with it, as an order would not.
+  const std::string* const chosen = containers_.chosen_tenant(cookie);
+  const bool keeps_choice = keeps_tenant && added.enrolments.empty() && chosen != nullptr &&
+                            *chosen == added.spec.tenant && orders_.with_tenant(cookie) == nullptr;
+  if (!is_automatic && !keeps_choice) orders_.note(added.record(), !keeps_tenant);
   save_own_records();
   answer["incarnation"] = added.spec.incarnation;
   answer["departed"] = added.is_away();
