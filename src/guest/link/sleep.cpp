@@ -102,15 +102,16 @@ void close_ear() {
 }
 
 // A stale registration can only set news that is not there.
+bool KernelNews::register_in(int set, int descriptor) {
+  epoll_event event{EPOLLIN | EPOLLRDHUP | EPOLLPRI | EPOLLET, {.ptr = this}};
+  return sys(SYS_epoll_ctl, set, EPOLL_CTL_ADD, descriptor, &event) == 0 ||
+         sys(SYS_epoll_ctl, set, EPOLL_CTL_MOD, descriptor, &event) == 0;
+}
+
 bool KernelNews::join_ear(const int& descriptor, channel::Ring& incoming) {
   const Locked locked(process_lock);
   incoming_.store(&incoming);
-  epoll_event event{EPOLLIN | EPOLLRDHUP | EPOLLPRI | EPOLLET, {.ptr = this}};
-  const int set = open_ear();
-  if (sys(SYS_epoll_ctl, set, EPOLL_CTL_ADD, descriptor, &event) != 0 &&
-      sys(SYS_epoll_ctl, set, EPOLL_CTL_MOD, descriptor, &event) != 0) {
-    return false;
-  }
+  if (!register_in(open_ear(), descriptor)) return false;
   ear_number_.store(ears_closed.load() + 1);
   kernel_heard_at.store(0);  // it may have had news already
   return true;
@@ -119,6 +120,10 @@ bool KernelNews::join_ear(const int& descriptor, channel::Ring& incoming) {
 void KernelNews::leave_ear(int descriptor) {
   if (ear_number_.exchange(0) == ears_closed.load() + 1)
     sys(SYS_epoll_ctl, ear, EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+void KernelNews::move_in_ear(int from, int to) {
+  if (register_in(ear, to)) sys(SYS_epoll_ctl, ear, EPOLL_CTL_DEL, from, nullptr);
 }
 
 bool hear_kernel() {

@@ -58,12 +58,15 @@ class KernelNews {
   // Once the socket has left its slot, with process_lock. The kernel stirs the ear for every segment that
   // arrives, and so wakes each thread that sleeps on a BellSet.
   void leave_ear(int descriptor);
+  // Between two open descriptors of the socket, with process_lock. A registration is deleted by its number.
+  void move_in_ear(int from, int to);
+  [[nodiscard]] bool is_in_ear() const { return ear_number_.load() == ears_closed.load() + 1; }
 
  private:
   friend bool hear_kernel();
   friend void close_ear();
 
-  [[nodiscard]] bool is_in_ear() const { return ear_number_.load() == ears_closed.load() + 1; }
+  bool register_in(int set, int descriptor);
   bool join_ear(const int& descriptor, channel::Ring& incoming);
 
   static constexpr int kStampShift = 20;

@@ -145,6 +145,10 @@ void change_descriptor(Socket& socket, int descriptor) {
       (!sync_notes() || is_noted(socket.descriptor))) {
     bar_from_rings(socket, wire::Reason::kShared);
   }
+  // After an unseen close, the old number may be another socket's.
+  if (descriptor >= 0 && descriptor != socket.descriptor && socket.kernel_news.is_in_ear() &&
+      cookie_of(socket.descriptor) == cookie_of(descriptor))
+    socket.kernel_news.move_in_ear(socket.descriptor, descriptor);
   socket.descriptor = descriptor;
   if (socket.slot.load() != nullptr) own_tenancy(socket).descriptor.store(descriptor);
   set_path(socket, socket.path);
