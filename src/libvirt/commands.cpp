@@ -72,6 +72,7 @@ void add(const std::string& name, const Agent& agent) {
   const Domain defined = Domain::named(name, {"--inactive"});
   json request = (defined.is_prepared() ? defined : running).vm();
   request["qemu"] = running.monitor();
+  if (running.was_restored()) request.update({{"restored", true}, {"departure", running.departure()}});
   agent("add", request);
 }
 

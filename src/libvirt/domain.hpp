@@ -32,6 +32,8 @@ class Domain {
   // The path of one of its sockets.
   [[nodiscard]] std::string socket(const char* purpose) const;
   [[nodiscard]] std::string monitor() const { return socket("monitor"); }
+  // Whether this run has come from a saved image, whose devices the hook has added.
+  [[nodiscard]] bool was_restored() const { return text().find(socket("devices")) != std::string::npos; }
   // The ids of Nearwire's root ports, in the order of their addresses.
   [[nodiscard]] Words root_ports() const;
   // Those that libvirt has given to devices that were added to the definition.

@@ -81,9 +81,10 @@ void announce(const Domain& domain, const Agent& agent) {
   // A failure would make libvirt end the VM.
   try {
     json request = domain.vm();
-    if (const std::string path = domain.socket("devices"); domain.text().find(path) != std::string::npos) {
-      qemu::comes_true([&] { return access(path.c_str(), F_OK) != 0; });
+    if (domain.was_restored()) {
+      qemu::comes_true([path = domain.socket("devices")] { return access(path.c_str(), F_OK) != 0; });
       request = departure.at("vm");
+      request.update({{"restored", true}, {"departure", departure}});
     }
     request["qemu"] = domain.monitor();
     agent("add", request);

@@ -74,6 +74,7 @@ def test_a_saved_domain_is_restored_by_virsh(stream):
         vm.host.libvirt("depart", vm.name)
         vm.host.virsh("managedsave", vm.name)
         vm.host.virsh("start", vm.name)
+        stream.note_restore(vm)
 
 
 def test_a_domain_outlives_questions_about_its_disk_and_takes_no_snapshot_that_is_of_no_use(stream):
@@ -103,6 +104,7 @@ def test_a_domain_that_the_agent_has_left_is_not_saved_until_it_is_added(stream)
             vm.host.libvirt("depart", vm.name)
         for end in stream.ends:
             vm.host.libvirt("add", end.vm.name)
+        stream.note_restore(vm)  # This run came from a file, and has departed since.
 
 
 def test_one_command_moves_a_domain_under_load(stream, hosts):

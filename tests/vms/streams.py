@@ -21,6 +21,11 @@ class Stream:
         where = listener.address, port, port
         self.ends = [listener.serve(port, program, "listen", *where, env=EAGER)]
         self.ends.append(caller.start(program, "connect", *where, env=EAGER))
+        self._restored = []
+
+    def note_restore(self, vm):
+        """Its end will send its peer's whole window over TCP before it uses a ring again."""
+        self._restored += [end for end in self.ends if end.vm is vm]
 
     def peer_of(self, end):
         return self.ends[1 - self.ends.index(end)]
@@ -56,7 +61,10 @@ class Stream:
             for end in self.ends * 10:
                 ask(self.peer_of(end), "await", ask(end, "send", 1))
             if all(map(self._has_ring, self.ends)):
+                self._restored.clear()
                 return self.settle()
+            for end in self._restored:
+                ask(self.peer_of(end), "await", ask(end, "send", 1 << 20))
             assert time.monotonic() < deadline, "the connection does not get rings"
 
     def leave_unread(self, reader, count):

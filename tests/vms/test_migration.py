@@ -47,6 +47,7 @@ class Chase:
 
     def through_a_file(self, reader, writer):
         self.with_a_stopped_reader(reader, writer, through_file=True)
+        self.stream.note_restore(reader.vm)
 
     def called_off(self, reader, writer):
         self.stream.leave_unread(reader, UNREAD_BYTES)

@@ -1,5 +1,6 @@
 #include "agent/daemon/qemu_commands.hpp"
 
+#include "agent/fleet/message.hpp"
 #include "agent/reports/reports.hpp"
 #include "control/checkpoint.hpp"
 #include "control/fields.hpp"
@@ -25,6 +26,10 @@ qemu::MachineRecord record_in(const json& request, bool is_incoming) {
   if (record.vm.name != request["name"]) base::fail("that departure is of {}", record.vm.name);
   if (!record.monitor.starts_with('/')) base::fail("give the whole path of {}", record.monitor);
   record.libvirt = request.contains("libvirt");
+  if (is_incoming) record.restore = request["departure"].value("restore", 0U);
+  // A departure names its QEMU and the restore before, so each file gives a number of its own.
+  if (!request.value("file", "").empty() || request.contains("restored"))
+    record.restore = static_cast<uint32_t>(fleet::hash_of(request.at("departure").dump())) | 1;
   record.vm.pid = 0;
   record.vm.netns.clear();
   return record;

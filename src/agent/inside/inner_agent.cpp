@@ -46,6 +46,7 @@ InnerAgent::InnerAgent(asio::io_context& loop, const std::filesystem::path& fold
       netns_(std::make_shared<Netns>("/proc/self/ns/net")),
       local_(rota_, totals_, signer_, folder, std::bind_front(&InnerAgent::pass_on, this)),
       slices_(loop, folder / "slices", std::bind_front(&InnerAgent::tell_host, this)),
+      saved_(loop, netns_->descriptor.get(), folder / "saved-sockets"),
       check_(loop, netns_->descriptor.get(), std::bind_front(&InnerAgent::tell_host, this)),
       sealing_(loop),
       next_read_(loop),
@@ -151,7 +152,17 @@ void InnerAgent::act(const to_local::ShutDoors& message) {
   if (std::exchange(has_door_, false)) local_.hear(to_local::ShutDoors{kVm, message.is_departing, true});
 }
 
+void InnerAgent::act(to_local::Examine& message) {
+  saved_.note_offers(message);
+  local_.hear(std::move(message));
+}
+
 void InnerAgent::act(to_local::Tell& message) {
+  if (auto* const attach = std::get_if<wire::Attach>(&message.message))
+    attach->restore = saved_.answer(message.session, attach->token);
+  if (const auto* refusal = std::get_if<wire::Refuse>(&message.message);
+      refusal != nullptr && refusal->is_kept == 0)
+    saved_.answer(message.session, refusal->token);
   if (auto* const grant = std::get_if<wire::Grant>(&message.message)) {
     SliceTable::Slice& slice = slices_.of(grant->channel, grant->side);
     grant->most_blocks = serial::kSliceBlocks;
@@ -215,6 +226,7 @@ bool InnerAgent::tell_host(const serial::ToHost& message) {
 void InnerAgent::lose_host() {
   if (!std::exchange(has_host_, false)) return;
   slices_.retire_all();
+  saved_.forget_offers();
   check_.lose_host();
   if (!slices_.assigned().empty()) seal_channels();
   while (!slices_.assigned().empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/inside/inner_check.hpp"
+#include "agent/inside/saved_sockets.hpp"
 #include "agent/inside/slice_table.hpp"
 #include "agent/local/local.hpp"
 #include "agent/serial/lines.hpp"
@@ -20,6 +21,7 @@ class InnerAgent {
  private:
   void hear(std::string_view line);
   void act(const serial::Hello& message);
+  void act(const serial::Restored& message) { saved_.note_restore(message.number); }
   void act(const serial::Plugged& message) { slices_.add(message); }
   void act(const serial::Retire& message) { slices_.retire(message.device); }
   void act(const serial::Assign& message) { slices_.assign(message); }
@@ -36,6 +38,7 @@ class InnerAgent {
   // The parting door is never shut. A process tries one door after the other, and must not miss both.
   void act(const to_local::ShutDoors& message);
   void act(const to_local::AnswerTaker& message);
+  void act(to_local::Examine& message);
   void act(to_local::Tell& message);
   KeptSlots keep(const serial::Slots& slots);
   [[nodiscard]] std::vector<SlotEnd> ends_of(const serial::Slots& slots) const;
@@ -59,6 +62,7 @@ class InnerAgent {
   LeaseSigner signer_{LeaseSigner::make_key()};
   Local local_;
   SliceTable slices_;
+  SavedSockets saved_;
   InnerCheck check_;
   Errands sealing_;
   std::shared_ptr<serial::Lines> port_;

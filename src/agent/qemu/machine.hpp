@@ -32,11 +32,12 @@ struct MachineRecord {
   uint64_t started = 0;   // when QEMU did
   uint64_t run = 0;       // as in VmRecord
   bool libvirt = false;
+  uint32_t restore = 0;  // stands for the file from which it was last restored, or is 0
 
   [[nodiscard]] fleet::Anchor process() const { return {vm.pid, started}; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineRecord, vm, monitor, boot, stage, failure, started,
-                                                run, libvirt)
+                                                run, libvirt, restore)
 
 struct Operation;
 

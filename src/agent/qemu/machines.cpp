@@ -81,7 +81,10 @@ void Machines::enter(const MachineRecord& record, bool is_incoming, const Step& 
     if (other == name && (known.monitor != record.monitor || known.vm.tenant != record.vm.tenant))
       base::fail("{} is here already, with another QEMU or tenant: remove it first", name);
   }
-  if (machines_.contains(name)) return queue(named(name), next, std::move(done));
+  if (machines_.contains(name)) {
+    if (record.restore != 0) named(name)->record.restore = record.restore;
+    return queue(named(name), next, std::move(done));
+  }
   const auto machine = machines_[name] = std::make_shared<Machine>(with_.rota.loop(), with_.fleet, record);
   const auto check = [is_incoming](Hardware& hardware) {
     if (hardware.status().is_incoming() == is_incoming) return;

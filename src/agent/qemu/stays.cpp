@@ -42,6 +42,7 @@ void Stays::begin(const std::shared_ptr<Machine>& machine, base::Descriptor port
   machine->local = std::make_unique<RemoteLocal>(rota_, count_, machine->id, machine->name(), std::move(port),
                                                  std::move(handlers));
   heard_[machine->stay = count_] = machine.get();
+  if (machine->record.restore != 0) machine->local->tell(serial::Restored{machine->record.restore});
   regions_.add(machine);
   machine->local->tell(to_local::OpenDoor{machine->id});
   machine->local->tell(fleet::RemoteNews{.left_by = fleet::kForever});  // it may have missed rulings

@@ -19,6 +19,7 @@ using nlohmann::json;
   }
 
 FIELDS(Hello, nonce, wire_version, layout_version)
+FIELDS(Restored, number)
 FIELDS(Plugged, device, root_port, interrupts)
 FIELDS(Retire, device)
 FIELDS(Assign, channel, side, device, slice)

@@ -29,6 +29,10 @@ struct Hello {
 
 // From the host.
 
+// It follows each Hello to a VM that has been restored from a file.
+struct Restored {
+  uint32_t number;  // as in MachineRecord
+};
 struct Plugged {
   uint32_t device;
   uint32_t root_port;   // its slot and function on bus 0
@@ -147,10 +151,11 @@ struct Counted {
   uint64_t on_tcp;
 };
 
-using ToVm = std::variant<Hello, Plugged, Retire, Assign, ResetOnClose, Probe, Widen, BeginSeal, Sync, List,
-                          Ruled, fleet::RemoteNews, to_local::EndSeal, to_local::OpenDoor,
-                          to_local::ShutDoors, to_local::Dismiss, to_local::Arrival, to_local::Examine,
-                          to_local::Tell, to_local::Notify, to_local::HangUp, to_local::AnswerTaker>;
+using ToVm =
+    std::variant<Hello, Plugged, Retire, Assign, ResetOnClose, Probe, Widen, BeginSeal, Sync, List, Ruled,
+                 fleet::RemoteNews, to_local::EndSeal, to_local::OpenDoor, to_local::ShutDoors,
+                 to_local::Dismiss, to_local::Arrival, to_local::Examine, to_local::Tell, to_local::Notify,
+                 to_local::HangUp, to_local::AnswerTaker, Restored>;
 using ToHost =
     std::variant<Hello, SliceFree, Drained, Released, Counted, Booted, Synced, Firewall, FirewallFlushed,
                  Listed, Consult, Relay, to_broker::Examined, to_broker::Began, to_broker::Said,

@@ -359,6 +359,8 @@ void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
 bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.options.reports_queue = reports_queue(socket.descriptor);
+  socket.flow.reading_lead.note_restore(message.restore);
+  socket.flow.writing_lead.note_restore(message.restore);
   if (!wants_slot(socket) || !confirm_slot(socket, mapping, message.slot) ||
       !take_slot(socket, mapping, message.slot))
     return false;

@@ -151,7 +151,8 @@ struct Attach {
   uint64_t token;
   // For at least this long, the connection has been behind the same firewalls, and none has lost its table.
   uint32_t settled_ms = 0;
-  uint32_t unused = 0;
+  // If the socket was in the file from which its VM was last restored, that restore's number. Otherwise 0.
+  uint32_t restore = 0;
 };
 
 // As a rule the agent has dropped the offer. The guest offers again later, ever less often, if traffic goes
