@@ -451,16 +451,22 @@ void retire(const Arena& arena) {
   }
 }
 
-// The first stub with a gate that passes the test, or null.
+// The first stub that passes the test, or null. It looks only in arenas with gates, which include those of
+// all exposed sites, even one that has found no place for its gate.
 template <typename Test>
-const Stub* find_gated(Test test) {
+const Stub* find_among_gates(Test test) {
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
     if (!arena->has_gates) continue;
     for (const Stub& stub : arena->stubs()) {
-      if (stub.has_gate() && test(stub)) return &stub;
+      if (test(stub)) return &stub;
     }
   }
   return nullptr;
+}
+
+template <typename Test>
+const Stub* find_gated(Test test) {
+  return find_among_gates([&](const Stub& stub) { return stub.has_gate() && test(stub); });
 }
 
 // The `syscall` appears with its first byte, and the stub turns to it by one store.
@@ -571,8 +577,8 @@ const uint8_t* way_on_from_trap(const uint8_t* address) {
   const auto holds = [=](const Stub& stub) {
     return stub.site < address && address < stub.return_address + stub.after;
   };
-  return find_gated(holds) != nullptr && (std::ranges::count(kTraps, *address) != 0 ||
-                                          (address[0] == kLongTrap[0] && address[1] == kLongTrap[1]))
+  return find_among_gates(holds) != nullptr && (std::ranges::count(kTraps, *address) != 0 ||
+                                                (address[0] == kLongTrap[0] && address[1] == kLongTrap[1]))
              ? new_place_of(address)
              : nullptr;
 }
@@ -622,7 +628,7 @@ void remove_gates_in(Code pages) {
 }
 
 void put_exposed_calls_back() {
-  find_gated([](const Stub& stub) {
+  find_among_gates([](const Stub& stub) {
     put_call_back(stub);
     return false;
   });
