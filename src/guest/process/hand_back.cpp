@@ -138,7 +138,7 @@ Outcome submit_in_child(int descriptor, const Request& request, HandBackPatience
 
 // A process that has never met an agent does not wait for one.
 int error_to_hand_back(const Socket& socket) {
-  return socket.offering.cookie != 0 ? held_error(socket) : 0;
+  return socket.offering.cookie != 0 || socket.holders.failed_cookie != 0 ? held_error(socket) : 0;
 }
 
 // Both of the socket's turns, and its turn among processes.

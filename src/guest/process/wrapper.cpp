@@ -78,6 +78,7 @@ void give_up_ownership(Socket& socket, HandOver::Heir heir) {
 
 // The next holder will have no view of the ring, so a doubt gets the whole patience.
 bool HandOver::make_whole(Socket& socket, Heir heir) {
+  learn_of_reset_before_dump(socket);
   give_up_ownership(socket, heir);
   learn_of_relatives_error(socket);
   do_without_slot(socket, patience_);

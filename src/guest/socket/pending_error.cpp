@@ -123,6 +123,14 @@ long past_stand_in_error(const Socket& socket, long result) {
   return error != 0 ? -error : result;
 }
 
+// A socket that has never connected is closed too, but its reads are not shut. One with an error of the
+// kernel's has lost none.
+void learn_of_reset_before_dump(Socket& socket) {
+  if (!socket.has(Fact::kHasFailed) && socket.error.load() == 0 && was_reset_before_dump(socket) &&
+      (poll_now(socket.descriptor, POLLRDHUP) & (POLLRDHUP | POLLERR)) == POLLRDHUP)
+    hold_error(socket, ECONNRESET);
+}
+
 // The writer sets its mark and then looks for the kFamilyMark, which this process has just removed.
 void learn_of_relatives_error(Socket& socket) {
   if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;

@@ -33,6 +33,8 @@ void leave_stand_in_error(const Socket& socket);
 bool leave_stand_in_beside_readers(const Socket& socket);
 // For a kernel call's result. Gives the error that a stand-in is for.
 long past_stand_in_error(const Socket& socket, long result);
+// Before the socket changes hands, so that the next holder gets an error that a dump has lost.
+void learn_of_reset_before_dump(Socket& socket);
 // Once the socket has changed hands, so that the next holder gets an error that a relative has taken.
 void learn_of_relatives_error(Socket& socket);
 // When the kernel has answered a read with 0, as it does once the error has been taken or lost in a dump. It
