@@ -533,10 +533,11 @@ json Host::add(const json& request, Registry::Entrance entrance) {
       keeps_tenant = false;
       answer["warning"] = warning_of_doubt(*orders_.grant_of(spec.name), *tenant);
     } else if (is_unknown && arrives && spec.incarnation != 0 && registry_.is_of_other_tenant(spec)) {
-      spec.tenant = control::tenant_of_its_own(std::to_string(cookie));
+      // Crash news goes by tenant, so partners that arrive like this must get the same one on any host.
+      spec.tenant = "unknown-tenant";
       log::warning("tenant_in_doubt", {{"name", spec.name}});
-      answer["warning"] = fmt::format(
-          "{} had a tenant on its last host, so it is in one of its own: give --tenant", spec.name);
+      answer["warning"] = fmt::format("{} had a tenant on its last host, and is now in {}: give --tenant",
+                                      spec.name, spec.tenant);
     }
   }
   if (is_containers) {
@@ -600,8 +601,10 @@ void Host::remove(const json& request) {
   save_own_records();
   const Vm* const vm = registry_.named(name);
   if (vm != nullptr && request.value("container", vm->netns_cookie) != vm->netns_cookie) return;
-  const bool was_visit = vm != nullptr && vm->is_here() && exit == kStopped &&
-                         request.contains("container") && request.value("enrolments", json::array()).empty();
+  // One that names a tenant displaces discovery's VM even if it makes none.
+  const bool was_visit = (vm != nullptr ? vm->is_here() : request.value("had_choice", false)) &&
+                         exit == kStopped && request.contains("container") &&
+                         request.value("enrolments", json::array()).empty();
   registry_.remove(name, exit);
   if (discovery_ && was_visit && !was_ordered) discovery_->find_again(request["container"]);
 }
@@ -667,8 +670,11 @@ void Host::answer(const std::string& line, bool awaited, const Server::Reply& re
     json request = parse_command(line);
     if (request.contains("container"))
       request["name"] = containers_.name_of(request.at("name"), request["container"]);
-    if (request.contains("container") && request.contains("enrolments"))
-      containers_.note_choice(request["container"], request["enrolments"]);
+    if (request.contains("container") && request.contains("enrolments")) {
+      const uint64_t cookie = request["container"];
+      request["had_choice"] = containers_.chosen_tenant(cookie) != nullptr && !containers_.is_removed(cookie);
+      containers_.note_choice(cookie, request["enrolments"]);
+    }
     const json& command = request.at("command");
     const bool is_report = command == "status" || command == "connections" || command == "traffic";
     if ((is_report || command == "depart") && !awaited) return;

@@ -55,9 +55,11 @@ std::string name_asked_for(const std::string& vm, const Orders::Enrolments& enro
   return vm;
 }
 
-// What the container would have with no order. A pod's next run starts without its member's choice.
+// What the container would have with no order. Its next run starts without a pod member's choice, or a
+// checkpoint's.
 std::string tenant_given_to(const Orders::Enrolments& enrolments) {
   if (enrolments.empty()) return "";
+  if (std::ranges::any_of(enrolments, &Enrolment::brings_order)) return control::machines_tenant();
   const auto is_members_choice = [](const Enrolment& each) { return each.chose_tenant && !each.is_infra; };
   return std::ranges::any_of(enrolments, &Enrolment::is_infra) &&
                  std::ranges::any_of(enrolments, is_members_choice)
@@ -249,8 +251,10 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   bool is_exempt = false;
   const Order* const earlier = with_tenant(netns_cookie);
   const std::string asked = name_asked_for(container.name, enrolments);
-  // One that was here before its namesake got a tenant replaces nobody.
-  const bool may_replace = earlier != nullptr || registry_.in_namespace(netns_cookie) == nullptr;
+  // One that is registered already replaces nobody, and nor does one that joins it.
+  const Vm* const known = registry_.in_namespace(netns_cookie);
+  const bool may_replace =
+      earlier != nullptr || known == nullptr || common_id(holders_of(known->enrolments), enrolments).empty();
   for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
@@ -259,7 +263,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
       continue;
     }
     const bool is_alike = each.given == container.tenant;
-    if (is_random(id) || (!id.empty() && is_alike)) tenants.insert(each.tenant);
+    if (is_random(id) || (!id.empty() && is_alike && may_replace)) tenants.insert(each.tenant);
     if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
     has_namesake |= is_alike && !has_chosen &&
                     (each.name == container.name ||

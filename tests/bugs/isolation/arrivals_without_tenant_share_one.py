@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Status: open
+# Fault: VMs of different tenants that each get `vm arrive` with no `--tenant` are put in one tenant, with a warning, and may then share memory.
+# Harm: operations
+# Rank: 40
+# Why: The fleet has only a hash of a tenant's name, and partners hear of a crash only within one tenant.
+"""A VM of the tenant red and one of blue migrate to the same host, and `vm arrive` has no --tenant.
+
+`control` gives it.
+"""
+
+from rig.namespaces import CONTROL, main, until
+
+
+def case(rig):
+    one, two = rig.host("one", "10.77.0.1"), rig.host("two", "10.77.0.2")
+    one.join(two), two.join(one), one.start(), two.start()
+    vms = {"red": rig.vm("db", "10.77.0.11"), "blue": rig.vm("web", "10.77.0.12")}
+    runs = {tenant: vm.add(one, "--tenant", tenant) for tenant, vm in vms.items()}
+    until(lambda: two.status()["fleet"]["addresses"] >= 2, 60, "the news")
+    for tenant, vm in vms.items():
+        one.ask("vm", "depart", vm.name, "--to", "two")
+        more = ["--tenant", tenant] * CONTROL
+        two.ask("vm", "arrive", vm.name, "--netns", vm.netns, "--incarnation", runs[tenant], *more)
+    tenants = {vm["tenant"] for vm in two.vms().values()}
+    print("expected: two tenants\ncame:    ", tenants)
+    return len(tenants) == 2
+
+
+main(case)
