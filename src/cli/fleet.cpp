@@ -22,7 +22,9 @@ void announce_pause(const control::Client& agent, fleet::Time length) {
     const int others = status.at("known_hosts").get<int>() - 1;
     if (told == others) return;
     if (std::chrono::steady_clock::now() >= deadline) {
-      if (told == 0) base::fail("no other host has confirmed the notice");
+      if (told == 0)
+        base::fail(
+            "no other host has confirmed the notice: they are out of reach, or run an earlier release");
       return fmt::print(stderr, "nearwire: warning: {} of {} other hosts have confirmed the notice\n", told,
                         others);
     }

@@ -78,8 +78,9 @@ void Node::announce_pause(Time length, Time now) {
 
 size_t Node::hosts_told() const {
   const Directory::Dossier* own = directory_.dossier({kHostsTenant, self_.endpoint.address});
-  return std::ranges::count_if(
-      peers_, [&](const auto& entry) { return own != nullptr && entry.second.acknowledged >= own->logged; });
+  return std::ranges::count_if(peers_, [&](const auto& entry) {
+    return own != nullptr && entry.second.heeds_pauses && entry.second.acknowledged >= own->logged;
+  });
 }
 
 void Node::retire(const Address& address, Time now) {

@@ -25,7 +25,7 @@ inline constexpr size_t kQueriesPerMessage = 12;
 inline constexpr size_t kLargestDatagram = 1232;
 
 enum class DatagramKind : uint16_t {
-  kAnswer = 0x0001,  // to the next three
+  kAnswer = 0x0001,  // to the next three. `through` is 1 if the sender heeds pauses, which 0.4.0 does not
   kHail = 0x0101,    // says nothing but the header
   kSync = 0x0201,    // asks for a kRoster if the digests differ
   kUpdate = 0x0301,  // `records`: the sender's log between `after` and `through`

@@ -129,7 +129,7 @@ class Node {
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
   // Those whose kernels answer and whose agents do not. One that is no seed and has no VM may have retired.
   [[nodiscard]] size_t mute_hosts() const;
-  // Those that have acknowledged the last `announce_pause`.
+  // Those that have acknowledged the last `announce_pause`, and will heed it.
   [[nodiscard]] size_t hosts_told() const;
   [[nodiscard]] size_t reachable_hosts() const { return membership_.reachable().size(); }
   [[nodiscard]] bool is_overloaded() const { return membership_.overload.is_on(); }
@@ -142,6 +142,7 @@ class Node {
     PeerLink link;
     bool seed = false;
     bool silent = false;
+    bool heeds_pauses = false;
     uint64_t received = 0;        // of its log
     uint64_t acknowledged = 0;    // of ours
     Time silence_from = kNever;   // as for a VM, after news that it has one more

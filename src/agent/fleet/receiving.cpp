@@ -90,6 +90,7 @@ void Node::begin_session(const Endpoint& host, OtherHost& peer, Time now) {
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
+  peer.heeds_pauses = false;
   peer.answer_due = true;  // its answer shows that it trusts this session too
   awaited_.erase(host);
   membership_.note_session(host, now);
@@ -102,6 +103,7 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
   peer.acknowledged = acknowledged;
   if (is_answer) peer.answer_due = false;
+  if (is_answer) peer.heeds_pauses = message.through != 0;
   if (progress) awaited_.erase(message.from);
   membership_.set_mute(message.from, false);
   // Its agent runs. If it still does not get what it lacks, the way there is at fault.

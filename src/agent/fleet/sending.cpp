@@ -180,6 +180,7 @@ void Node::send(DatagramKind kind, const Endpoint& to, Time now, Message message
   message.from = self_.endpoint;
   message.to = to;
   message.session = session_;
+  if (kind == DatagramKind::kAnswer) message.through = 1;
   message.counter = counter_ = next_counter(counter_, now);
   message.received = state.received;
   message.verdicts = state.verdicts_given;
