@@ -6,6 +6,6 @@
 
 **Cause.** A new worker claimed the departed VM with its ended process, and not with the time that it had to be restored. That did no harm until the worker had to announce the VM again.
 
-**Fix.** The claim takes that time from the stored record. If the VM is announced again, the time begins anew. [A lost record](lost_files_end_wait_for_restore.md) is still open.
+**Fix.** The claim takes that time from the stored record. If the VM is announced again, the time begins anew. [A lost record](lost_files_end_wait_for_restore.md) has its own fix.
 
 **Test.** `tests/bugs/migration/changed_fleet_ends_wait_for_restore.py`

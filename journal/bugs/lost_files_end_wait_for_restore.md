@@ -6,6 +6,6 @@
 
 **Cause.** Only the fleet's record says that the VM was dumped. Without it, the end of its process looks like a death in a migration.
 
-**Fix.** It is open, and none has been tried. The VM's own record would have to hold the time that is left.
+**Fix.** The VM's own record, which `state.json` has too, says when its restore is due. An agent that has lost the fleet's record announces the VM with the time that is left.
 
 **Test.** `tests/bugs/migration/lost_files_end_wait_for_restore.py`

@@ -97,7 +97,7 @@ void Registry::restore(const Records& stored) {
   to_local::Recover recovery;
   for (const auto& [name, vm] : members_) {
     vm->admission = ++numbers_;
-    with_.crashes.restore(monitored(*vm), vm->is_away());
+    with_.crashes.restore(monitored(*vm), vm->is_away(), fleet::Time(vm->restore_due_ms));
     if (vm->is_here()) recovery.vms.emplace(vm->id, begin_search(*vm));
   }
   last_restored_ = numbers_;
@@ -272,6 +272,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives, bo
   admitted.discovered = discovered;
   if (!stays_away) {
     admitted.destination.clear();
+    admitted.restore_due_ms = 0;
     admitted.admission = 0;
   }
   settle_addresses(admitted);

@@ -20,11 +20,13 @@ struct VmRecord {
       0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
   std::vector<control::Enrolment> enrolments{};  // of a container, in case the state folder loses them
   std::vector<pid_t> stragglers{};               // of a removed VM, whose record lasts only while they do
+  // On the steady clock, if it has been dumped. This is in case the fleet's files are lost.
+  int64_t restore_due_ms = 0;
 
   [[nodiscard]] uint64_t run_in_fleet() const { return run != 0 ? run : spec.incarnation; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
-                                                destination, run, enrolments, stragglers)
+                                                destination, run, enrolments, stragglers, restore_due_ms)
 
 // A VM whose crash was found late. The processes that started while no agent watched may be its own.
 struct UnseenDeath {

@@ -168,6 +168,14 @@ void Registry::depart(const std::string& name, const std::string& destination, V
   apply(leaving, Event::kDepart);
 }
 
+void Registry::await_restore(const std::string& name, fleet::Time limit) {
+  with_.crashes.await_restore(name, limit);
+  Vm& dumped = vm(name);
+  if (!life::has_departed(dumped.state)) return;
+  dumped.restore_due_ms = limit == fleet::Time() ? 0 : (fleet::steady_now() + limit).count();
+  store(dumped);
+}
+
 void Registry::await_seals(VmId id) {
   Vm* const vm = find(id);
   if (vm == nullptr || vm->state != State::kSealing) return;

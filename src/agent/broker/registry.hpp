@@ -64,6 +64,8 @@ class Registry {
   // registry.cpp
   // `done` is called once nothing is left to seal.
   void depart(const std::string& name, const std::string& destination, Vm::Departed done);
+  // See CrashMonitor.
+  void await_restore(const std::string& name, fleet::Time limit);
   // After a plain removal, the agent takes the VM's hand-backs for as long as its programs run.
   void remove(const std::string& name, Exit exit = Exit::kStopped);
   // Removes a VM that runs on. The agent still takes its hand-backs, while its namespace lasts.

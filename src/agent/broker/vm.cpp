@@ -11,6 +11,7 @@ Vm::Vm(VmId number, Rota& rota, const Quotas& quotas, const VmRecord& record)
       run(record.run_in_fleet()),
       enrolments(record.enrolments),
       stragglers(record.stragglers),
+      restore_due_ms(record.restore_due_ms),
       founding_memory(std::make_shared<Share>(quotas.memory)),
       growth_memory(std::make_shared<Share>(quotas.memory)),
       descriptors(std::make_shared<Share>(quotas.descriptors)),
@@ -33,8 +34,8 @@ bool Vm::is_among(const std::set<std::string>& names) const {
 }
 
 VmRecord Vm::record() const {
-  return {spec,        netns_cookie, discovered, life::has_departed(state),
-          destination, run,          enrolments, stragglers};
+  return {spec,       netns_cookie, discovered,    life::has_departed(state), destination, run,
+          enrolments, stragglers,   restore_due_ms};
 }
 
 std::shared_ptr<Barrier> Vm::seals_under_way() {

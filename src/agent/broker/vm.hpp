@@ -55,6 +55,7 @@ struct Vm {
   uint64_t run;
   std::vector<control::Enrolment> enrolments;
   std::vector<pid_t> stragglers;
+  int64_t restore_due_ms;
   int64_t found_dead_ms = 0;  // see UnseenDeath
   std::string row;            // the key under which it is stored
 

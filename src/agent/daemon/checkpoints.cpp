@@ -101,7 +101,7 @@ bool Checkpoints::obey(const std::string& command, const json& request, const Re
     tie_up_loose_ends();
     // It runs on in somebody else's departure.
     if (const Vm& vm = registry_.vm(request.at("name")); runs_on(vm))
-      crashes_.await_restore(vm.spec.name, 0s);
+      registry_.await_restore(vm.spec.name, 0s);
     respond([] { return json::object(); });
   } else if (command == "detach") {
     detach(departed(request.at("name")), respond);
@@ -269,7 +269,7 @@ void Checkpoints::watch_for_dump(VmId id, uint64_t admission, bool was_traced) {
   // A time that the caller has given stands.
   const bool is_traced =
       tracer != 0 && Process(tracer).read("comm") == "criu\n" && (was_traced || !is_awaited(*vm));
-  if (is_traced != was_traced) crashes_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
+  if (is_traced != was_traced) registry_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
   after(loop_, pause, [=, this] { watch_for_dump(id, admission, is_traced); });
 }
 
@@ -277,7 +277,7 @@ void Checkpoints::checkpoint(const Vm& vm, const json& request, const Respond& r
   const json& seconds = request.at("seconds");
   if (!seconds.is_number_unsigned() || seconds > control::kLongestMove.count())
     base::fail("a move may take up to {} seconds", control::kLongestMove.count());
-  crashes_.await_restore(vm.spec.name, std::chrono::seconds(seconds.get<int64_t>()));
+  registry_.await_restore(vm.spec.name, std::chrono::seconds(seconds.get<int64_t>()));
   errands_.add(
       [netns = vm.netns, spec = vm.spec, root = request.value("root", 0)]() -> json {
         control::Checkpoint made = pack(*netns, root, kDetachingForDump);

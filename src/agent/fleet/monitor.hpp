@@ -62,7 +62,10 @@ class CrashMonitor {
   // The VM has started or arrived here, or its departure was rolled back.
   void add(const MonitoredVm& vm) { add(vm, Arrival::kNew, false); }
   // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
-  void restore(const MonitoredVm& vm, bool departed) { add(vm, Arrival::kRestored, departed); }
+  // `restore_due` is the end of the last `await_restore`, and counts if the VM's records have been lost.
+  void restore(const MonitoredVm& vm, bool departed, Time restore_due = {}) {
+    add(vm, Arrival::kRestored, departed, restore_due);
+  }
   // Call it once all are restored. It looks at the connections that may have missed a ruling meanwhile.
   void resume();
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
@@ -131,7 +134,7 @@ class CrashMonitor {
     Time reconnected_by = kNever;  // if the last worker left it so
   };
 
-  void add(const MonitoredVm& vm, Arrival arrival, bool departed);
+  void add(const MonitoredVm& vm, Arrival arrival, bool departed, Time restore_due = {});
   void run();
   std::vector<AddressRecord> hosted(const Resident& vm);
   void withdraw_doubts(Time now);

@@ -42,7 +42,7 @@ Resident resident_of(const MonitoredVm& vm) {
 
 }  // namespace
 
-void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
+void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Time restore_due) {
   const uint64_t tenant = hash_of(vm.tenant);
   Resident resident = resident_of(vm);
 
@@ -80,6 +80,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed) {
                                                          : kNever;
   // If it has to be announced again, the end of a dumped VM's process must still count for nothing.
   Resident claimed = resident;
+  if (const Time left = restore_due - steady_now(); departed && left > Time())
+    claimed.anchor = awaited_for(left);
   for (const AddressRecord& record : hosted(resident)) {
     if (departed && record.is_awaited()) claimed.anchor = record.anchor;
   }
