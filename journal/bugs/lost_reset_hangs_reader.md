@@ -12,4 +12,4 @@ had no keepalive. Plain TCP does the same.
 whose other end is gone gets a keepalive, which draws the reset again. A peer outside the fleet cannot be asked, and there it stays as on plain TCP.
 
 **Test.** `tests/bugs/crashes/lost_reset_hangs_reader.py` shows it.
-[Another script](lost_reset_behind_firewall_hangs_reader.md) has a firewall.
+[Another script](lost_reset_behind_firewall_hangs_reader.md) has a firewall, and is open.

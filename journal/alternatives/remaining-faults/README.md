@@ -11,6 +11,7 @@ No cure here is in the product. Each entry has the results.
 | `own_map.patch` | Holding a socket in a map of the agent's own while its send queue is refilled | [A map in a hand-back](../../bugs/late_map_misdirects_refilled_send_queue.md) |
 | `unannounced.py` | A longer wait for a missing VM, and an earlier announcement | [The unannounced VM](../../bugs/unannounced_vm_is_reset_in_a_pause.md) |
 | `queue_counted_once.patch`, `cut_behind_queue.py` | A verdict that counts a queue's depth once, and the short cut that it takes for a crash. It applies to commit `1e9fc9a4` | [The queue](../../bugs/queue_delays_host_crash_twice.md) |
+| `syn_from_missing_end.patch` | A SYN that opens the peer's firewall to keepalives. It applies to commit `1e9fc9a4` | [The lost reset](../../bugs/lost_reset_behind_firewall_hangs_reader.md) |
 | `idle_mesh.py` | What the look for stalled readers costs the agent | [Keepalive](../../bugs/keepalive_ends_request_to_paused_peer.md) |
 
 As root, from the repository's top:

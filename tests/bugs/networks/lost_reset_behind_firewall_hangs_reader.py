@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-# Status: fixed
+# Status: open
+# Fault: A reader with no keepalive waits for ever, as on plain TCP, if the network loses the one reset from a peer that has a firewall.
+# Harm: delay
+# Rank: 22
 """A server resets one connection while its client migrates, and that reset is lost. The server's firewall drops what
 belongs to no connection, so no keepalive can draw another. The client's other connections must stay, although the
 server has them under other ports and addresses.

@@ -276,8 +276,7 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
     is_new |= query.state == kGone && links.missed.insert(query.flow).second;
   if (is_new) links.last_new_miss = steady_now() - 1ms;
   const Redirections passed_on = is_gateway ? Redirections() : *vm_->read_after(links.last_new_miss);
-  sockets::Counters counters = sockets::counters_of_netns(netns());
-  const bool has_sent_cookies = counters["TcpExtSyncookiesSent"] != 0;
+  const bool has_sent_cookies = sockets::counters_of_netns(netns())["TcpExtSyncookiesSent"] != 0;
   const std::vector<std::string>& own = links.addresses;
   std::vector<SocketQuery*> missing;
   for (SocketQuery& query : queries) {
@@ -293,26 +292,7 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
   find_half_open(table_, missing);
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
   base::in_netns(netns(), [&] { find_translated(all, missing); });
-  // A kernel that has never had a connection reset may be waiting for CRIU, with only its firewall in front.
-  if (counters["TcpEstabResets"] != 0) open_firewalls(missing);
   return queries;
-}
-
-// A stateful firewall drops the keepalives of a connection that it has forgotten, so they draw no reset. A
-// SYN from the missing end makes it let them in. The asker's socket only acknowledges that (RFC 5961), and
-// CRIU's lock on a dumped connection still drops all. The wait leaves a death's errors to their own rules.
-void Territory::open_firewalls(const std::vector<SocketQuery*>& missing) {
-  const Time now = steady_now();
-  std::erase_if(misses_, [&](const auto& entry) { return now - entry.second.last > kErrorDue; });
-  const base::NetnsVisit visit(netns());
-  sockets::Injectors injectors;
-  for (const SocketQuery* query : missing) {
-    if (query->state != SocketQuery::State::kGone || query->is_unconfirmed) continue;
-    Misses& misses = misses_.try_emplace(query->flow, Misses{now, now}).first->second;
-    misses.last = now;
-    if (now - misses.first >= kErrorDue)
-      injectors.try_to_send(query->flow.reversed(), {Segment::kSyn, query->expected - 1});
-  }
 }
 
 // Without the mark a program still gets an error, so no failure here holds up a reset.

@@ -56,15 +56,9 @@ class Territory {
     Time last_new_miss = kForever;
   };
 
-  struct Misses {
-    Time first;
-    Time last;
-  };
-
   static bool shows_carrier(const Packets& before, const Packets& after);
   Links& look_at_links();
   [[nodiscard]] bool were_questions_stopped() const;
-  void open_firewalls(const std::vector<SocketQuery*>& missing);
   void set_crash_mark();
   void send_packets(const SweepOrders& orders);
 
@@ -76,7 +70,6 @@ class Territory {
   std::string ping_payload_;  // random, so that the answers to the VM's own pings are not mistaken for these
   bool is_marked_ = false;
   Links links_;
-  std::map<sockets::Flow, Misses> misses_;  // by the askers' flows
 };
 
 }  // namespace nearwire::fleet
