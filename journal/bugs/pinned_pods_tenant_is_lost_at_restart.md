@@ -6,6 +6,6 @@
 
 **Cause.** Since [an earlier fix](pod_ignores_its_containers_tenant.md), red passed for the pod's default, so no grant was stored.
 
-**Fix.** A member's choice is not a pod's default.
+**Fix.** A pod's grant is stored even if it equals the pod's present default.
 
 **Test.** `tests/bugs/isolation/pinned_pods_tenant_is_lost_at_restart.py`

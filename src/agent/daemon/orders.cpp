@@ -55,16 +55,11 @@ std::string name_asked_for(const std::string& vm, const Orders::Enrolments& enro
   return vm;
 }
 
-// What the container would have with no order. Its next run starts without a pod member's choice, or a
-// checkpoint's.
+// What the container would have with no order. Its next run starts without a checkpoint's tenant.
 std::string tenant_given_to(const Orders::Enrolments& enrolments) {
   if (enrolments.empty()) return "";
-  if (std::ranges::any_of(enrolments, &Enrolment::brings_order)) return control::machines_tenant();
-  const auto is_members_choice = [](const Enrolment& each) { return each.chose_tenant && !each.is_infra; };
-  return std::ranges::any_of(enrolments, &Enrolment::is_infra) &&
-                 std::ranges::any_of(enrolments, is_members_choice)
-             ? control::machines_tenant()
-             : enrolments[0].vm.tenant;
+  return std::ranges::any_of(enrolments, &Enrolment::brings_order) ? control::machines_tenant()
+                                                                   : enrolments[0].vm.tenant;
 }
 
 // It says only that its container replaces no namesake.
@@ -157,6 +152,9 @@ void Orders::note_grant(const VmRecord& vm) {
   if (is_default) {
     release_name(vm.spec.name);
     if (asked != vm.spec.name) put(exemption_for(vm.enrolments));
+    // A pod's default depends on which member starts first, so its order is kept, by its ids alone.
+    if (std::ranges::any_of(vm.enrolments, &Enrolment::is_infra))
+      put(Grant{.name = "", .tenant = grant.tenant, .holders = grant.holders, .stamp = grant.stamp});
     return;
   }
   for (const auto& [name, other] : registry_.members()) {

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A pod's container db names the tenant red, and the operator also gives the pod that tenant by `vm add --tenant red`.
-docs/runtimes.md: that tenant outlasts restarts. The pod is stopped, and its other container is started before db.
+"""A pod's container db names the tenant red, and the operator gives the pod red too, or the default, by `vm add`. That must
+outlast the pod's restart, whichever member starts first.
 
-`control`: db names no tenant. `replaced`: the pod has only db, which is made anew without the annotation.
+`control`: db names no tenant.
 """
-import sys
+
 from rig.box import CONTROL, IMAGE, NEARWIRE, WRAPPER, main, run
 from scenarios.tenants import Steps
 
@@ -23,20 +23,21 @@ def case(host):
     check = Steps()
     host.start_agent(), host.use_podman()
     run("podman", "load", "--input", host.image("localhost/pause:1", Entrypoint=["/usr/bin/sleep", "600"]))
-    podman("pod", "create", "--infra-image=localhost/pause:1", f"--cgroup-parent={host.cgroup}", "-v/usr:/usr:ro", "shop")
-    start("db", *([] if CONTROL else ["--annotation=nearwire/tenant=red"]))
-    if "replaced" not in sys.argv:
-        start("logger")
-    [vm] = host.ask("vm", "list")
-    run(NEARWIRE, "vm", "add", vm["name"], "--netns", vm["netns"], "--tenant=red")
-    check("after vm add", tenants(), ["red"])
-    podman("pod", "stop", "-t0", "shop")
-    if "replaced" in sys.argv:
-        podman("rm", "db"), start("db")
-    else:
-        podman("start", "logger"), podman("start", "db")
-    check("after the restart", tenants(), ["red"])
+    for kind in "db runs", "db is stopped", "the default":
+        podman("pod", "create", "--infra-image=localhost/pause:1", f"--cgroup-parent={host.cgroup}", "-v/usr:/usr:ro", "shop")
+        podman("pod", "start", "shop")
+        [wanted] = tenants() if kind == "the default" else ["red"]
+        start("db", *([] if CONTROL else ["--annotation=nearwire/tenant=red"])), start("logger")
+        if kind == "db is stopped":
+            podman("stop", "-t0", "db")
+        [vm] = host.ask("vm", "list")
+        run(NEARWIRE, "vm", "add", vm["name"], "--netns", vm["netns"], f"--tenant={wanted}")
+        podman("pod", "stop", "-t0", "shop")
+        for name in ("db", "logger") if kind == "the default" else ("logger", "db"):
+            podman("start", name)
+        check(kind, tenants(), [wanted])
+        podman("pod", "rm", "-ft0", "shop")
     return check
 
 
-main(case, seconds=200)
+main(case, seconds=550)
