@@ -139,7 +139,7 @@ Beside sockets on rings, ordinary calls drew no signal, by the kernel's trace: `
 |---|---|
 | An unseen copy where `/proc` is missing | Cured. The copy read a clean end of file once the original was closed. The handler now asks every number up to the process's limit |
 | Rings that are older than the hook | Cured from the agent's next reload or start, when each guest asks again. The unit and the chart attach the hook only just before one of those |
-| A `dup` or `close` with both signals blocked | The guest now does [as without the hook](bugs/unseen_dup2_is_noticed_late.md), once such a thread has used a socket. A copy that outlives unread bytes gets a reset. The hook could leave the signal pending, but `sigwait` would take it, and it would kill the next program after an `execve` |
+| A `dup` or `close` with both signals blocked | A process with a generator does [as without the hook](bugs/unseen_dup2_is_noticed_late.md). A copy that outlives unread bytes gets a reset. The hook could leave the signal pending, but `sigwait` would take it, and it would kill the next program after an `execve` |
 | An unseen `poll` | Not built. No security hook sees it, so nothing can turn it back, and a program on `tcp_poll` would run for each socket of every `poll` on the machine |
 | An `execve` with both signals blocked | Cured from Linux 5.17. It gets `ECONNRESET` if the next program would inherit a guarded socket |
 | The `execve` of an unseen child | Cured. The child has no channels, so its descriptors of sockets on rings give `ENOTCONN` in the next program. The parent loses nothing |
@@ -147,7 +147,7 @@ Beside sockets on rings, ordinary calls drew no signal, by the kernel's trace: `
 
 ## What remains
 
-- In a process with [no generator](bugs/close_behind_unseen_mask_is_missed.md), an unseen `close` is missed if its thread has blocked both signals by an unseen call too. So is a close of a socket whose locks a security module refuses.
+- In a process with no generator, an unseen `close` [is missed](bugs/close_by_jump_behind_mask_is_missed.md) if its thread has blocked both signals. So is a close of a socket whose locks a security module refuses.
   Another thread can still use a number between its unseen close and the handler, if it has also opened it unseen.
 - An unseen `poll` misses ring bytes. It takes none, so the read that follows is still right.
 - A socket that was on rings before the hook came has no guard until the agent is reloaded or restarted.

@@ -12,4 +12,10 @@ This bug is open.
 We then left such a site unredirected in any file that has no libc, which keeps its process on TCP. The script passed, and so did the other tests of the loader that need no emulator.
 But among about 3,400 files of a development machine, three builds of tcmalloc have one. Every server with that allocator would lose its rings, and a static glibc's `read` would keep the fault. So that is not in the product either.
 
+Last we [built](../alternatives/remaining-faults/README.md) a long jump whose last three bytes are the `syscall` and the byte after it, unchanged. The script passed, and so did those of the breakpoint and the filter.
+But that byte then decides where the gate lies. Built as a program that is not position-independent, the script still failed, since a `ret` leads below address 0.
+With a comparison there, as in glibc's `read`, the gate lay 1.2 GB above the program and `sbrk` failed. By reading, a computed jump to that `syscall` would also go unseen. So it is not in the product.
+
+**What is left to try.** We know of nothing. Two bytes hold only a short jump, a trap, or the start of a long jump over bytes that either change or stay. A trap kills a thread that has `SIGSEGV` blocked, and the others are above.
+
 **Test.** `tests/bugs/loader/copy_without_its_padding_goes_astray.sh` is expected to fail.

@@ -11,6 +11,16 @@ This bug is open.
 
 We then kept a process on TCP unless each exposed site's jump had a trap wherever an instruction began. The script passed. But the static build of the differential tests lost its rings,
 and so did [a program with libgomp and a large mapping](large_mapping_keeps_program_on_tcp.md). Those are ordinary programs, so we took that back too.
-Bytes that give `SIGILL` would be more traps to choose from, and were not tried.
+
+We [built two more](../alternatives/remaining-faults/README.md), and neither is in the product.
+
+| Attempt | The script | Why it is no cure |
+|---|---|---|
+| Bytes that give `SIGILL` count as traps too | Passed | With 40 MB or 120 MB in place of 20, the program still crashed. The distance's highest byte follows from the site's address, and is often no trap of either kind. Every process would also need a handler for `SIGILL` |
+| The room begins at an earlier instruction that holds the whole jump | Passed | With two short instructions in place of the script's long one, the program still crashed. In eight ordinary files, 53 of the 84 sites with an instruction inside their jump kept one. The static build of the differential tests kept three, so TCP for the rest would again take its rings |
+
+By reasoning, the longer room would also hide more instructions from breakpoints in ordinary programs.
+
+**What is left to try.** We know of no whole cure. A distance with only traps leads at least 64 MB down or 1.8 GB up, and such a program has no room below.
 
 **Test.** `tests/bugs/loader/distant_sum_in_large_program_goes_astray.sh` is expected to fail.

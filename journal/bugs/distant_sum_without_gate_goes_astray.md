@@ -6,6 +6,12 @@ This bug is open.
 
 **Cause.** With no free page for a gate, the site jumps straight to its stub. A landing in that jump runs its distance as an instruction.
 
-**Attempt.** We kept such a process on TCP. That [took rings from ordinary programs](large_mapping_keeps_program_on_tcp.md), so we took it back. Gates at more distances were not tried.
+**Attempt.** We kept such a process on TCP. That [took rings from ordinary programs](large_mapping_keeps_program_on_tcp.md), so we took it back.
+
+We then built [the two attempts of the like bug](distant_sum_in_large_program_goes_astray.md). With `SIGILL` as a trap the script still failed, since no distance leads below this program.
+With the longer room it passed, but failed again once its long instruction was split in two. Neither is in the product.
+That work showed that such a site [ignored even the traps that it had](site_without_gate_ignores_its_traps.md), which is fixed. So only a landing inside the jump's own five bytes is left.
+
+**What is left to try.** We know of no whole cure. Gates above the code were [tried and taken back](gate_stops_heap_at_2_gb.md), and a program can fill that space too.
 
 **Test.** `tests/bugs/loader/distant_sum_without_gate_goes_astray.sh` is expected to fail.

@@ -15,6 +15,11 @@ This bug is open.
 | Mappings | 36 | 378 |
 
 That would make every forking server slower than on TCP, so it is not in the product.
-We did not build another cure, which moves the stubs at the `mprotect` and makes the old ones fault. It would kill a thread that is in one with `SIGSEGV` blocked.
+
+We then [built a cure](../alternatives/remaining-faults/README.md) that moves the stubs at the `mprotect`, and makes the old ones fault. The script passed.
+But a thread that starts a command waits in a stub with every signal blocked, and the fault kills it. A program that made a page of libc's writable beside such a thread died in 4 runs of 100, against none without the cure.
+Libraries that hook functions do just that, which is far likelier than this bug. So that is not in the product either.
+
+**What is left to try.** We know of nothing. The copy's jump is fixed before any call of the program's, so its target must either always have been a trap or become one.
 
 **Test.** `tests/bugs/loader/early_copy_of_libcs_code_lands_in_another_stub.sh` is expected to fail.

@@ -13,4 +13,6 @@ On Linux 7.3 the script passed, and so did the tests of hand-backs. On Debian's 
 The likely cause is that a socket in a map sends by pages on that kernel, which ignores the choice of queue in repair mode.
 The cure would put each hand-back with unacknowledged bytes through that code on every machine that has a socket map, to close a window of microseconds. It is not in the product.
 
+**What is left to try.** The same map on newer kernels only, where the fault would then be gone.
+
 **Test.** `tests/bugs/networks/late_map_misdirects_refilled_send_queue.py` is expected to fail.

@@ -6,6 +6,9 @@ This bug is open.
 
 **Cause.** No code of Nearwire's runs between the taker's `pidfd_getfd` and its read.
 
-**Attempts.** That entry has them, and nothing new was built.
+**Attempts.** That entry has four states of the socket that were tried on the kernel, and none makes the taker's read fail.
+
+**Why no fix is possible.** The kernel alone answers both calls, and the writer may be dead by then. So a cure must be a state of the socket or a hook in the kernel.
+By the kernel's receive path, only repair mode and a replaced protocol put an error before queued bytes, and a holder with no agent can leave neither. The hook is the backstop.
 
 **Test.** `tests/bugs/passing/outside_taker_skips_bytes_without_backstop.py` is expected to fail.

@@ -9,6 +9,10 @@ No cure here is in the product. Each entry has the results.
 | `maps.py` | Watching for a late map, and keeping one out | [A late map](../../bugs/late_map_sends_bytes_round_ring.md) |
 | | A map that feeds a reset socket | [Added bytes](../../added-and-dropped-bytes.md) |
 | `own_map.patch` | Holding a socket in a map of the agent's own while its send queue is refilled | [A map in a hand-back](../../bugs/late_map_misdirects_refilled_send_queue.md) |
+| `moved_stubs.patch`, `hook.c` | Moving the stubs when their code becomes writable, and a program that this kills | [An early copy](../../bugs/early_copy_of_libcs_code_lands_in_another_stub.md) |
+| `shared_bytes.patch` | A long jump that ends in the unchanged `syscall` | [A copy with no padding](../../bugs/copy_without_its_padding_goes_astray.md) |
+| `invalid_traps.patch`, `long_room.patch` | More kinds of trap, and a jump that lies in one instruction | [A distant sum](../../bugs/distant_sum_in_large_program_goes_astray.md) |
+| `rouse_again.patch` | Rousing a restored process at its next departure | [Two moves](../../bugs/reset_between_two_moves_is_restored_as_eof.md) |
 | `unannounced.py` | A longer wait for a missing VM, and an earlier announcement | [The unannounced VM](../../bugs/unannounced_vm_is_reset_in_a_pause.md) |
 | `queue_counted_once.patch`, `cut_behind_queue.py` | A verdict that counts a queue's depth once, and the short cut that it takes for a crash. It applies to commit `1e9fc9a4` | [The queue](../../bugs/queue_delays_host_crash_twice.md) |
 | `syn_from_missing_end.patch` | A SYN that opens the peer's firewall to keepalives. It applies to commit `1e9fc9a4` | [The lost reset](../../bugs/lost_reset_behind_firewall_hangs_reader.md) |
