@@ -22,3 +22,4 @@ But a stateful firewall may be all that guards a connection before its restore, 
 **Left to try.** Send the SYN only for a socket that has heard its peer since that VM came to its present namespace. The query would have to say so.
 
 **Test.** `tests/bugs/networks/lost_reset_behind_firewall_hangs_reader.py` shows it, and is marked as open.
+On busy cores its control failed in 1 run of 20, and in 1 of 400 with commit `1e9fc9a4`. In the latter the bridge had not learnt of the client's move, so the control's reset was lost too. The client now makes a connection first.

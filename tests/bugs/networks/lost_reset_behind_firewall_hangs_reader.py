@@ -41,6 +41,8 @@ def case():
     client.move_link(two)
     client.arrive(), one.nw("vm remove client")
     if CONTROL:
+        # The move's one ARP packet may be lost, so this shows the bridges the way for the reset.
+        client("socket.create_connection(('10.0.0.2', 7000), 60).close()")
         server(ABORT)
     end = client("outcome('c', 10)")
     time.sleep(1)
