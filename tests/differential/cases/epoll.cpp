@@ -146,7 +146,7 @@ CASE(Epoll, EdgeReaderMayTakeAShortReadAsDrained) {
 }
 
 CASE(Epoll, EdgeForRoomToWrite) {
-  const size_t written = fill(a);
+  const size_t written = fill_to_the_brim(a);
   const int epoll = watching(a, EPOLLOUT | EPOLLET);
   EXPECT_GIVES(events(epoll), 0);
   EXPECT_TAKES(b, pattern(written));

@@ -57,7 +57,7 @@ CASE(Masks, AfterOwnShutWr) {
 }
 
 CASE(Masks, AfterOwnShutWrWithFullBuffer) {
-  fill(a);
+  fill_to_the_brim(a);
   EXPECT_GIVES(mask(a), 0);
   EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
   EXPECT_GIVES(mask(a), kOut);

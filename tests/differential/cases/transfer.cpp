@@ -293,7 +293,7 @@ CASE(Writing, MegabytesFitBeforeThePeerReads) {
 }
 
 CASE(Writing, FullSocketPushesBackUntilThePeerReads) {
-  const size_t written = fill(a);
+  const size_t written = fill_to_the_brim(a);
   EXPECT_LT(written, 16U << 20);
   EXPECT_GIVES(mask(a), 0);
   EXPECT_GIVES(meanwhile([&] { return mask(a, kOut, -1); }, [&] { EXPECT_TAKES(b, pattern(written)); }),

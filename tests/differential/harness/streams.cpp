@@ -48,6 +48,18 @@ void put_behind_spill(int socket, int reader, std::string_view text) {
   EXPECT_TRUE(eventually([&] { return ioctl_value(reader, FIONREAD) == static_cast<int>(text.size()); }));
 }
 
+size_t fill_from(size_t total, int socket) {
+  // Acknowledgements that are still on their way make room, so one refusal does not mean that it is full.
+  do {
+    for (ssize_t count = 0; count >= 0;) {
+      total += count;
+      count = send(socket, pattern(kPieceBytes, total).data(), kPieceBytes, MSG_DONTWAIT);
+    }
+    EXPECT_EQ(errno, EAGAIN);
+  } while (mask(socket, kOut, 50) == kOut);
+  return total;
+}
+
 // True if the byte went by ring.
 bool send_one_byte(int from, int to) {
   const uint64_t before = ring_bytes_written();
@@ -133,15 +145,12 @@ std::string take_rest(int socket, Outcome* end) {
 size_t fill(int socket) {
   step();
   run.state_reached = true;
-  size_t total = 0;
-  // Acknowledgements that are still on their way make room, so one refusal does not mean that it is full.
-  do {
-    for (ssize_t count = 0; count >= 0;) {
-      total += count;
-      count = send(socket, pattern(kPieceBytes, total).data(), kPieceBytes, MSG_DONTWAIT);
-    }
-    EXPECT_EQ(errno, EAGAIN);
-  } while (mask(socket, kOut, 50) == kOut);
+  return fill_from(0, socket);
+}
+
+size_t fill_to_the_brim(int socket) {
+  size_t total = fill(socket);
+  for (size_t before = 0; total != before;) total = fill_from(before = total, socket);
   return total;
 }
 

@@ -86,6 +86,8 @@ std::string take(int socket, size_t size, int flags = MSG_DONTWAIT);
 std::string take_rest(int socket, Outcome* end);
 // Writes `pattern` until the socket takes no more, and returns how much it took.
 size_t fill(int socket);
+// Also uses up the room that is too little for poll to report at once. Rings report that after 200 ms.
+size_t fill_to_the_brim(int socket);
 
 // Exchanges bytes until, in a state that has rings, both directions use them.
 void warm_up(int one, int other);
