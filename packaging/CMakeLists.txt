@@ -47,12 +47,10 @@ document(nearwire-lab lab nearwire-lab.8)
 
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/nearwire)
 install(PROGRAMS retire-library DESTINATION share/nearwire)
+install(FILES nearwire.service nearwire-inside.service DESTINATION lib/systemd/system)
 install(FILES nearwire-guest.cfg DESTINATION share/nearwire)
-# The unit and the drop-in for services name the prefix, which is known only when installing.
-foreach(name nearwire.service nearwire.conf)
-  install(CODE "configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/${name}.in\" \"${CMAKE_CURRENT_BINARY_DIR}/${name}\" @ONLY)")
-endforeach()
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/nearwire.service nearwire-inside.service DESTINATION lib/systemd/system)
+# The drop-in for services names the prefix, which is known only when installing.
+install(CODE "configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/nearwire.conf.in\" \"${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf\" @ONLY)")
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf DESTINATION share/nearwire)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME nearwire)
 install(FILES completion.zsh DESTINATION share/zsh/vendor-completions RENAME _nearwire)

@@ -103,3 +103,10 @@ def test_a_service_that_starts_during_a_removal_does_not_bring_the_agent_back(ma
     assert machine.unit("ActiveState") == "inactive"
     machine.shell(INSTALL)
     assert machine.unit("ActiveState") == "active"
+
+    # A removal that is killed in that step keeps nothing from starting.
+    machine.shell(f"sed -i 's|^sleep 2$|kill -KILL 0|' {step}")
+    assert machine.shell("setsid --wait dpkg --remove nearwire", check=False).returncode != 0
+    assert machine.unit("ActiveState") == "inactive"
+    machine.shell("systemctl start nearwire")
+    assert machine.unit("ActiveState") == "active"
