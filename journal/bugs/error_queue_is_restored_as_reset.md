@@ -1,11 +1,13 @@
 # The error queue came back from a dump as a reset
 
+This bug is open.
+
 **Found by.** A model, which read it in the code, and another showed it.
 
 **How it showed.** A connection had ended cleanly both ways, with a zero-copy completion uncollected. After a move by CRIU its read gave `ECONNRESET`.
 
 **Cause.** [The note that is made before a dump](restore_confuses_reset_and_end.md) took any `POLLERR` on a closed socket for an unread error.
 
-**Fix.** A socket that uses its error queue gets no such note if it has had the peer's FIN. The kernel shows that FIN only with less than a page unread, so with more [the reset stays](error_queue_behind_a_page_is_restored_as_reset.md), as the safer answer.
+**An attempt.** We left the note out if `TCP_ZEROCOPY_RECEIVE` showed a FIN, and the script passed. But [an urgent byte passes for a FIN there](urgent_byte_passes_for_fin_before_dump.md), which gave a false end of file. That is the worse bug, so we undid the change.
 
 **Test.** `tests/bugs/migration/error_queue_is_restored_as_reset.py`

@@ -1,13 +1,8 @@
 #include "guest/process/detaching.hpp"
 
-#include <sys/ioctl.h>
-
-#include "guest/link/growable.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/notices.hpp"
-#include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/pending_error.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -20,15 +15,6 @@ bool does_without_mark(const Socket& socket) {
   HeldOptions now{};
   now.load(socket.descriptor);
   return now.are_held();
-}
-
-// No read reports an error that came behind the peer's FIN, as when a later write has drawn a reset.
-bool has_error_behind_clean_end(const Socket& socket) {
-  const int descriptor = socket.descriptor;
-  return socket.holders.failed_cookie == 0 && !socket.holders.may_be_shared() && socket.error.load() == 0 &&
-         socket.doubt.load() == 0 && tcp_state(descriptor) == TcpState::kClosed &&
-         (poll_now(descriptor, 0) & POLLERR) != 0 && fate_of_sent(socket, descriptor) == Fate::kSafe &&
-         fin_hides_errors(descriptor) && queued_bytes(descriptor, FIONREAD) < kPageBytes;
 }
 
 // Such a thread stands to the handler as any other thread of the process would.
@@ -51,7 +37,7 @@ void detach_if_alone() {
   if (mailbox->is_tied.load() == 0 || has_agent() || !live_mappings.empty()) return;
   for (Socket& socket : sockets) {
     if (socket.kind != File::Kind::kSocket || socket.descriptor < 0) continue;
-    has_error_behind_clean_end(socket) ? socket.note(Fact::kHasFailed) : note_error_before_dump(socket);
+    note_error_before_dump(socket);
     if (socket.saved.load() != nullptr) continue;
     if (socket.slot.load() != nullptr ? socket.mapping->sealed() && does_without_mark(socket)
                                       : socket.holders.has_relatives())

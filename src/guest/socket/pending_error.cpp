@@ -4,7 +4,6 @@
 
 #include <sys/uio.h>
 
-#include "guest/link/growable.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/sys/marks.hpp"
@@ -76,11 +75,8 @@ bool fin_hides_errors(int descriptor) {
 }
 
 void note_error_before_dump(Socket& socket) {
-  const int descriptor = socket.descriptor;
-  if (tcp_state(descriptor) != TcpState::kClosed || (poll_now(descriptor, 0) & POLLERR) == 0) return;
-  const bool has_ended_cleanly = uses_error_queue(descriptor) && fin_hides_errors(descriptor) &&
-                                 queued_bytes(descriptor, FIONREAD) < kPageBytes;
-  if (!has_ended_cleanly) socket.holders.failed_cookie = cookie_of(descriptor);
+  if (tcp_state(socket.descriptor) == TcpState::kClosed && (poll_now(socket.descriptor, 0) & POLLERR) != 0)
+    socket.holders.failed_cookie = cookie_of(socket.descriptor);
 }
 
 void hold_error(Socket& socket, int error) {

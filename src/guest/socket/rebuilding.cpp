@@ -25,10 +25,6 @@ bool nap_from(int64_t& left) {
   return true;
 }
 
-bool surely_has_error(int descriptor) {
-  return (poll_now(descriptor, 0) & POLLERR) != 0 && !uses_error_queue(descriptor);
-}
-
 }  // namespace
 
 long stamp_on(int descriptor) {
@@ -92,7 +88,7 @@ void fail_visibly(int descriptor) {
   while ((poll_now(descriptor, POLLIN | POLLRDHUP) & (POLLIN | POLLRDHUP)) == POLLIN &&
          sys(SYS_recvfrom, descriptor, bytes, sizeof bytes, MSG_DONTWAIT, nullptr, nullptr) > 0) {
   }
-  if (was_live ? (poll_now(descriptor, 0) & POLLERR) != 0 : surely_has_error(descriptor))
+  if ((poll_now(descriptor, 0) & POLLERR) != 0 && (was_live || !uses_error_queue(descriptor)))
     sys(SYS_shutdown, descriptor, SHUT_RDWR);
 }
 
@@ -152,7 +148,8 @@ Rebuilding::Outcome Rebuilding::await_outcome() const {
   if (wire::phase_of(stamp) == wire::Phase::kDone) return kDone;
   if (wire::phase_of(stamp) == wire::Phase::kBusy) set_lasting_mark(descriptor_, wire::kAbandonedMark);
   // An agent that has failed has dropped the connection itself, and a second time would hide its error.
-  if (wire::phase_of(stamp) == wire::Phase::kBusy || !surely_has_error(descriptor_))
+  if (wire::phase_of(stamp) == wire::Phase::kBusy || (poll_now(descriptor_, 0) & POLLERR) == 0 ||
+      tcp_state(descriptor_) != TcpState::kClosed)
     fail_visibly(descriptor_);
   return kFailed;
 }

@@ -1,0 +1,70 @@
+#!/usr/bin/python3
+# Status: fixed
+# Needs: debian-kernel
+"""A server sends half an answer and an urgent byte, and resets. The client has read that half, has set no option and has not shut down.
+After a move by CRIU it must read an error in the end, and reads a clean end of file.
+
+`control` sends that byte as an ordinary one.
+"""
+
+import os
+import socket
+import struct
+import tempfile
+import time
+
+from rig.commands import run as run_command, until
+from rig.lab import in_vm, lab, status
+from rig.pair import outcome
+from rig.roles import address, hear, role_command, run, start, verdict
+from rig.verdict import CONTROL, need
+
+APART = ["sh", "-c", 'cd /; setsid "$@" </dev/null >/dev/null 2>&1 &', "sh"]
+PORT, CLOSED = 7100, 7
+
+
+def serve(flags):
+    listener = socket.create_server(("", PORT))
+    print("listening")
+    with listener.accept()[0] as peer:
+        peer.setsockopt(6, socket.TCP_NODELAY, 1)
+        while peer.recv(1) == b"?":
+            peer.send(b"!")
+        peer.send(b"half"), peer.send(b"!", int(flags)), time.sleep(1)
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    os.read(0, 1)
+
+
+def fetch(host, folder):
+    peer = socket.create_connection((host, PORT))
+    while not os.path.lexists(f"{folder}/paired"):
+        peer.send(b"?"), peer.recv(1), time.sleep(0.01)
+    peer.send(b"."), peer.recv(4)
+    while peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != CLOSED:
+        time.sleep(0.1)
+    os.symlink("yes", f"{folder}/ended")
+    while not os.path.lexists(f"{folder}/moved"):
+        time.sleep(0.2)
+    while isinstance(came := outcome(lambda: peer.recv(99)), int):
+        pass
+    os.symlink(came, f"{folder}/read")
+
+
+def case():
+    def told(name):
+        until(lambda: os.path.lexists(f"{folder}/{name}"), 200, name)
+        return os.readlink(f"{folder}/{name}")
+
+    with tempfile.TemporaryDirectory() as folder:
+        server = start(0, serve, "0" if CONTROL else "1")
+        need(hear(server, 200) == "listening", "the server did not start")
+        run_command(*in_vm("vm1"), *APART, *role_command(fetch, address(0), folder))
+        until(lambda: status()["totals"]["shm_bytes"], 200, "rings")
+        os.symlink("yes", f"{folder}/paired")
+        told("ended")
+        lab("migrate", "--criu", "vm1", "host1")
+        os.symlink("yes", f"{folder}/moved")
+        return verdict("ECONNRESET", told("read"))
+
+
+run(case, 2, 2, "--set", "fleet.partition_ms=60000")
