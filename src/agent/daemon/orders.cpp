@@ -253,6 +253,8 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   const Vm* const known = registry_.in_namespace(netns_cookie);
   const bool may_replace =
       earlier != nullptr || known == nullptr || common_id(holders_of(known->enrolments), enrolments).empty();
+  // The plugin registers a container before its runtime does.
+  const bool is_starting = may_replace || std::ranges::none_of(known->enrolments, &Enrolment::runs_programs);
   for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
@@ -261,7 +263,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
       continue;
     }
     const bool is_alike = each.given == container.tenant;
-    if (is_random(id) || (!id.empty() && is_alike && may_replace)) tenants.insert(each.tenant);
+    if (is_random(id) || (!id.empty() && is_alike && is_starting)) tenants.insert(each.tenant);
     if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
     has_namesake |= is_alike && !has_chosen &&
                     (each.name == container.name ||

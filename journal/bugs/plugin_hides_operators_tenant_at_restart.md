@@ -1,0 +1,11 @@
+# The plugin hid the operator's tenant at a restart
+
+**Found by.** A tester, a model.
+
+**How it showed.** Under `ctr --cni`, `db` named blue and the operator gave it red. Its next run was in blue.
+
+**Cause.** Since [an earlier fix](reused_sidecar_id_moves_other_vm_to_its_tenant.md), an id that is not random counts only for a container that starts a VM, and the plugin had registered this one already.
+
+**Fix.** It counts while the VM has no other container that runs programs.
+
+**Test.** `tests/bugs/isolation/plugin_hides_operators_tenant_at_restart.py`
