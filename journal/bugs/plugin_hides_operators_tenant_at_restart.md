@@ -6,6 +6,6 @@
 
 **Cause.** Since [an earlier fix](reused_sidecar_id_moves_other_vm_to_its_tenant.md), an id that is not random counts only for a container that starts a VM, and the plugin had registered this one already.
 
-**Fix.** It counts while the VM has no other container that runs programs.
+**Fix.** It counts if it is that of the VM's first enrolment.
 
 **Test.** `tests/bugs/isolation/plugin_hides_operators_tenant_at_restart.py`

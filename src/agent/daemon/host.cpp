@@ -672,7 +672,9 @@ void Host::answer(const std::string& line, bool awaited, const Server::Reply& re
       request["name"] = containers_.name_of(request.at("name"), request["container"]);
     if (request.contains("container") && request.contains("enrolments")) {
       const uint64_t cookie = request["container"];
-      request["had_choice"] = containers_.chosen_tenant(cookie) != nullptr && !containers_.is_removed(cookie);
+      request["had_choice"] = containers_.chosen_tenant(cookie) != nullptr &&
+                              !containers_.is_removed(cookie) &&
+                              !records_.crashed_namespaces.contains(cookie);
       containers_.note_choice(cookie, request["enrolments"]);
     }
     const json& command = request.at("command");

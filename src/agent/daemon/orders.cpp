@@ -249,12 +249,13 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   bool is_exempt = false;
   const Order* const earlier = with_tenant(netns_cookie);
   const std::string asked = name_asked_for(container.name, enrolments);
-  // One that is registered already replaces nobody, and nor does one that joins it.
+  // One that is registered already replaces nobody.
   const Vm* const known = registry_.in_namespace(netns_cookie);
   const bool may_replace =
       earlier != nullptr || known == nullptr || common_id(holders_of(known->enrolments), enrolments).empty();
-  // The plugin registers a container before its runtime does.
-  const bool is_starting = may_replace || std::ranges::none_of(known->enrolments, &Enrolment::runs_programs);
+  // A container that joins a registered VM may merely have an earlier one's id.
+  Enrolments founders = enrolments;
+  if (known != nullptr) std::erase_if(founders, std::mem_fn(&Enrolment::joined));
   for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
@@ -263,7 +264,8 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
       continue;
     }
     const bool is_alike = each.given == container.tenant;
-    if (is_random(id) || (!id.empty() && is_alike && is_starting)) tenants.insert(each.tenant);
+    if (is_random(id) || (is_alike && !common_id(each.holders, founders).empty()))
+      tenants.insert(each.tenant);
     if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
     has_namesake |= is_alike && !has_chosen &&
                     (each.name == container.name ||

@@ -1,0 +1,11 @@
+# A tenant that was given under 0.4.0 is lost at a restart
+
+**Found by.** A tester, a model.
+
+**How it showed.** A container got the tenant red by `vm add` under 0.4.0. It kept that through the upgrade, and was in the shared tenant after its next restart, as under 0.4.0 itself.
+
+**Cause.** That release's record has no enrolments after such an `add`, so the grant has no id.
+
+**Not fixed.** It was found late, and we built nothing. To repeat `vm add --tenant` after the upgrade avoids it.
+
+**Test.** `tests/bugs/upgrades/tenant_from_0_4_0_is_lost_at_restart.py`
