@@ -9,7 +9,7 @@ It took that for a cut, but the queue stops the answers too. So the fix held onl
 
 **Fix.** The link counts as cut only after a second with neither an answer nor any traffic. The host has been listening for some time by then.
 
-**Cost.** A host may be cut off from all others, and a VM may reach it by another way within a second, with no news of its departure. If that VM then talks with a neighbour by TCP, errors come up to 10 s late. That time was 0.4 s.
+**Cost.** A host may stop hearing all others, as when the other host of two crashes, and a VM may arrive within a second with no news of its departure. If that VM then sends packets to a neighbour, [errors come up to 10 s late](arrival_after_host_crash_delays_errors.md). That time was 0.4 s.
 
 **Tests.** `SecondFault.AnArrivedVmsOldPacketsShowAQueueHoweverLateItArrives` in `tests/fleet/second_faults_test.cpp` failed for every arrival from 350 ms on.
 With a pause of 0.1 to 1.6 s before the departure, a copy of the script failed 13 runs of 21 before the fix, and none of 42 after it.
