@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A program writes to a shared socket whose peer has closed cleanly, and CRIU then moves it. The socket's next holder reads every byte, and then `ECONNRESET` in place of the end of file.
+# Fault: A program writes to a socket whose peer has closed cleanly, and CRIU then moves it. The socket's next holder reads every byte, and then `ECONNRESET` in place of the end of file.
 # Harm: reset
 # Rank: 62
 # Why: CRIU loses a pending error, and only taking one tells which it is.
