@@ -68,3 +68,15 @@ The next whole run had the machine to itself. We had raised the channel's layout
 | `known_faults_page`, in the run of 65999078 | The page was stale after a merge |
 | `shutdown_and_close_misdirects_read`, once on overloaded cores | A read took another socket's bytes. [A race with that result](bugs/read_asleep_over_notice_takes_next_files_bytes.md) was then forced and fixed. That it was the same one is not proved. The test passed 75 more runs, 50 of them without the fix |
 | `upgrade_spoils_checkpoints` passed once in 587 s, against its usual 66 | Not traced. It may have been building 0.4.0 |
+
+## The fifth refusal, and failures beside the last group of fixes
+
+A whole run of 9ab72490 passed at a load of up to 116. A model also made about 4,950 loaded runs of the newer tests, to look for the next chance failure.
+
+| Test | What we found |
+|---|---|
+| `differential.cases`, for which CI refused 1e9fc9a4 | [The test waited for a system call that need not come](bugs/stopped_write_needs_no_second_step.md). With a slow tracer it failed 20 of 32 before, and 0 of 64 after |
+| `arrived_vms_old_packets_count_as_partition`, 5 of 58 on busy cores | [The product reset a healthy connection](bugs/slow_arrival_behind_queue_counts_as_partition.md). It has failed 0 of 468 since the fix |
+| The control of `lost_reset_behind_firewall_hangs_reader`, 1 of 20 and 1 of 400 | The rig's one ARP announcement was lost, and the control's reset with it. The client now speaks first. Another script that sends one packet to a silent, moved VM would have the same risk |
+| Three cases of full sockets, and two scripts that warm up | They failed only under delays that we planted, and [were changed](changed-tests-0.5.0-fifth-check.md) |
+| libvirt's `test_moves.py`, twice by hand | A new fix made `libvirt add` send connections to TCP for one window. The test allows that now |
