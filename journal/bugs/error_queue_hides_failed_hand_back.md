@@ -6,6 +6,6 @@
 
 **Cause.** The guest took the completion's `POLLERR` to mean that the agent had already dropped the connection.
 
-**Fix.** The guest drops the connection itself unless the socket is closed too.
+**Fix.** The guest drops the connection itself unless the socket [is disconnected](closed_socket_hides_failed_hand_back.md) too.
 
 **Test.** `tests/bugs/hand_back/error_queue_hides_failed_hand_back.py`

@@ -6,6 +6,6 @@
 
 **Cause.** The guest disconnected such a socket a second time, which undid the agent's shutdown. A socket in a map looks for its error only if it is shut.
 
-**Fix.** The guest leaves alone a socket that is closed and shows an error.
+**Fix.** The guest leaves alone a socket that [is disconnected](closed_socket_hides_failed_hand_back.md) and shows an error.
 
 **Test.** `tests/bugs/hand_back/failed_hand_back_in_map_hangs_zerocopy_reader.py`

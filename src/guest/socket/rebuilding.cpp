@@ -25,6 +25,14 @@ bool nap_from(int64_t& left) {
   return true;
 }
 
+// Unlike getpeername, this option still names the peer of a connection that has ended. Only a disconnect,
+// which empties the queue too, makes it forget.
+bool is_disconnected(int descriptor) {
+  sa_family_t family = 0;
+  socklen_t size = sizeof family;
+  return sys(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &family, &size) == -ENOTCONN;
+}
+
 }  // namespace
 
 long stamp_on(int descriptor) {
@@ -149,7 +157,7 @@ Rebuilding::Outcome Rebuilding::await_outcome() const {
   if (wire::phase_of(stamp) == wire::Phase::kBusy) set_lasting_mark(descriptor_, wire::kAbandonedMark);
   // An agent that has failed has dropped the connection itself, and a second time would hide its error.
   if (wire::phase_of(stamp) == wire::Phase::kBusy || (poll_now(descriptor_, 0) & POLLERR) == 0 ||
-      tcp_state(descriptor_) != TcpState::kClosed)
+      !is_disconnected(descriptor_))
     fail_visibly(descriptor_);
   return kFailed;
 }

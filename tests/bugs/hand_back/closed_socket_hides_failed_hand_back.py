@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A hand-back fails on a connection that has ended both ways and has an uncollected zero-copy completion, and the agent is held up just then. The next read skips the ring's bytes, with no error.
-# Harm: bytes
-# Rank: 95
+# Status: fixed
 """As error_queue_hides_failed_hand_back, on a connection that has ended cleanly both ways.
 A hand-back fails, and the agent is held up between saying so and dropping the connection. The socket has a zero-copy
 completion that it has yet to collect. Its read must fail, and gives the bytes that follow the lost ones.
