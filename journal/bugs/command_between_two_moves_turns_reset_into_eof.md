@@ -1,15 +1,16 @@
-# A command between two moves turns a reset into an end of file
-
-This bug is open.
+# A command between two moves turned a reset into an end of file
 
 **Found by.** A model, as a tester of [the fix](restored_clients_command_reads_reset_as_eof.md) that brought it in.
 
-**How it shows.** A server aborts its answer, and CRIU moves the client. A command inherits the socket and ignores it. After a second move the client reads a clean end of file.
+**How it showed.** A server aborted its answer, and CRIU moved the client. A command inherited the socket and ignored it. After a second move the client read a clean end of file.
 
-**Cause.** By reading, the guest has the error handed back for the command, and then counts it as told. The second dump loses it, and the guest does not give it again.
+**Cause.** The guest had the error handed back for the command, and then counted it as told. The second dump lost it, and the guest did not give it again.
 
-**Why the fix stays.** Without it, one move and a command that reads the socket gave the same false end. That takes less.
+**Fix.** The hand-back of a reset that a dump has lost no longer counts as telling it. The guest keeps its note until its own program has read the error.
 
-**What is left to try.** No cure was built. The guest could keep its note of such an error until its own program has read it.
+**Cost.** The guest cannot tell whether a command or a dump took the error. So if the command has read the reset, the program may read it too, where plain TCP would give it an end of file.
 
-**Test.** `tests/bugs/migration/command_between_two_moves_turns_reset_into_eof.py` is expected to fail.
+**What remains.** A socket that is passed with `SCM_RIGHTS` between the moves, and closed by its sender, still gives its receiver an end of file, as in 1e9fc9a4.
+By reading, the receiver has no note and [is not roused to make one](reset_between_two_moves_is_restored_as_eof.md).
+
+**Test.** `tests/bugs/migration/command_between_two_moves_turns_reset_into_eof.py`

@@ -37,6 +37,8 @@ int taken_error(const Socket& socket) {
   return mark && mark->length == 1 ? static_cast<int>(mark->number) : 0;
 }
 
+}  // namespace
+
 // CRIU gives a socket a new cookie and new counters, so one that has sent bytes was open after its restore.
 // Only an error closes one that has not shut down.
 bool was_reset_before_dump(const Socket& socket) {
@@ -49,8 +51,6 @@ bool was_reset_before_dump(const Socket& socket) {
   return !socket.holders.may_be_shared() && !socket.has(Fact::kShutForWriting) &&
          cookie != socket.holders.cookie();
 }
-
-}  // namespace
 
 bool uses_error_queue(int descriptor) {
   const auto is_on = [=](int option) {
@@ -175,6 +175,11 @@ long take_held_error(Socket& socket) {
   socket.note(Fact::kHasFailed);
   post_news(socket, SocketNews::kUnsettled);
   return is_first_to_tell(socket) ? -error : 0;
+}
+
+void drop_held_error(Socket& socket) {
+  socket.error.store(0);
+  post_news(socket, SocketNews::kUnsettled);
 }
 
 bool was_error_told(const Socket& socket) {

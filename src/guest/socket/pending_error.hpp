@@ -14,6 +14,7 @@ struct Socket;
 
 // For each socket at that time, since CRIU saves no error. With process_lock.
 void note_error_before_dump(Socket& socket);
+bool was_reset_before_dump(const Socket& socket);
 
 // Its messages give POLLERR too, which then proves no error.
 bool uses_error_queue(int descriptor);
@@ -44,6 +45,8 @@ void learn_of_taken_error(Socket& socket);
 int held_error(const Socket& socket);
 // Returns that error, negated, or 0.
 long take_held_error(Socket& socket);
+// Unlike that, this does not count it as told, so it can be learnt of again.
+void drop_held_error(Socket& socket);
 // Whether a holder of a shared socket has reported one.
 bool was_error_told(const Socket& socket);
 

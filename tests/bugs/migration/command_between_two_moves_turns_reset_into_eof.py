@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A connection is reset, CRIU moves its program, a command inherits the socket, and CRIU moves the program again. The program then reads a clean end of file.
-# Harm: bytes
-# Rank: 63
-# Why: The guest counts an error that it has handed back as told, and the second dump loses it.
+# Status: fixed
 # Needs: debian-kernel
 """A server aborts its answer, and CRIU moves the client. The client runs `true`, which inherits the socket and does not touch it.
 CRIU moves it again. It must read the half answer and ECONNRESET, and reads a clean end of file.
