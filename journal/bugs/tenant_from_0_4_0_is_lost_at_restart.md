@@ -6,6 +6,6 @@
 
 **Cause.** That release's record has no enrolments after such an `add`, so the grant has no id.
 
-**Not fixed.** It was found late, and we built nothing. To repeat `vm add --tenant` after the upgrade avoids it.
+**Fix.** The agent that converts the record notes the grant again when the containers' files give that VM its enrolments. A replica that runs beside it under a numbered name keeps its own tenant. The agent remembers those VMs in memory only, so by our reading an agent that ends between the two steps leaves the grant with no id.
 
 **Test.** `tests/bugs/upgrades/tenant_from_0_4_0_is_lost_at_restart.py`

@@ -275,7 +275,9 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
     }
     end_addresses(name, lost);
   }
-  if (!enrolments.empty()) registry_.note_enrolments(name, enrolments);
+  if (enrolments.empty() || !registry_.members().contains(name)) return;
+  registry_.note_enrolments(name, enrolments);
+  orders_.complete_conversion(registry_.vm(name).record());
 }
 
 std::map<std::string, Addresses> Containers::stale_addresses_for(const control::VmSpec& newcomer) const {

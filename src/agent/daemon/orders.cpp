@@ -45,12 +45,14 @@ std::string common_id(const Names& holders, const Orders::Enrolments& enrolments
   return found != ids.end() ? *found : "";
 }
 
+bool is_numbered(const std::string& vm, const std::string& name) {
+  return vm.starts_with(name + "-") && vm.find_first_not_of("-0123456789", name.size()) == std::string::npos;
+}
+
 // Without the numbers that a VM's name gets if it is taken.
 std::string name_asked_for(const std::string& vm, const Orders::Enrolments& enrolments) {
   for (const Enrolment& each : enrolments) {
-    if (vm.starts_with(each.own_name + "-") &&
-        vm.find_first_not_of("-0123456789", each.own_name.size()) == std::string::npos)
-      return each.own_name;
+    if (is_numbered(vm, each.own_name)) return each.own_name;
   }
   return vm;
 }
@@ -100,7 +102,9 @@ Orders::Orders(RecordTable& table, const Registry& registry, const Records& stor
   for (const auto* list : {&stored.vms, &stored.released}) {
     for (const VmRecord& vm : *list) {
       const std::string given = vm.enrolments.empty() ? "" : vm.enrolments[0].vm.tenant;
-      if (!vm.discovered && vm.spec.tenant != given) note(vm, true);
+      if (vm.discovered || vm.spec.tenant == given) continue;
+      note(vm, true);
+      if (vm.enrolments.empty()) converted_.insert(vm.netns_cookie);
     }
   }
   table_.put("has_orders", true);
@@ -128,6 +132,12 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
   order.dropped = without(automatic, vm.spec.addresses);
   put(order);
   forget_ended();
+}
+
+void Orders::complete_conversion(const VmRecord& vm) {
+  if (converted_.erase(vm.netns_cookie) == 0) return;
+  const Order* const order = with_tenant(vm.netns_cookie);
+  if (order != nullptr && order->holders.empty() && order->tenant == vm.spec.tenant) note_grant(vm);
 }
 
 void Orders::note_grant(const VmRecord& vm) {
@@ -158,8 +168,11 @@ void Orders::note_grant(const VmRecord& vm) {
     return;
   }
   for (const auto& [name, other] : registry_.members()) {
-    if (name != vm.spec.name && !other->enrolments.empty() && with_tenant(other->netns_cookie) == nullptr &&
-        name_asked_for(name, other->enrolments) == asked)
+    if (name == vm.spec.name || other->enrolments.empty() || with_tenant(other->netns_cookie) != nullptr)
+      continue;
+    // Release 0.4.0 did not keep the name that a container asked for.
+    if (name_asked_for(name, other->enrolments) == asked ||
+        (other->enrolments[0].own_name.empty() && is_numbered(name, asked)))
       put(exemption_for(other->enrolments));
   }
 }

@@ -17,6 +17,9 @@ class Orders {
 
   // After an operator has added the VM. `names_tenant` is false if the tenant was only kept.
   void note(const VmRecord& vm, bool names_tenant);
+  // After the files have given the VM its enrolments. Release 0.4.0 dropped those at an operator's `add`, so
+  // only now can the grant name its containers.
+  void complete_conversion(const VmRecord& vm);
   // Before an operator removes the VM, which may have ended already.
   void note_removal(const std::string& name, bool has_crashed);
   // When a namespace's last enrolment has gone. Its order then counts only for the same containers.
@@ -53,6 +56,7 @@ class Orders {
   const Registry& registry_;
   std::map<uint64_t, Order> orders_;     // by cookie
   std::map<std::string, Grant> grants_;  // by their rows' keys
+  std::set<uint64_t> converted_;         // the cookies of 0.4.0's orders that came with no enrolments
   size_t living_ = 0;                    // at the last count
 };
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A tenant that you gave a container by `vm add` under 0.4.0 is lost at its first restart after the upgrade, unless you have repeated that command.
-# Harm: operations
-# Rank: 25
+# Status: fixed
 # Needs: release-0.4.0
 """Under 0.4.0, the operator gives the container db the tenant red. The host is upgraded,
 and db is then restarted. docs/runtimes.md: the tenant outlasts that.
