@@ -6,6 +6,6 @@
 
 **Cause.** A sidecar that outlives its container becomes the VM's heir, and `Orders::inherit` then counts its id among those of the VM's founders.
 
-**Fix.** None yet. Leaving heirs out of that count is left to try.
+**Fix.** An heir's id that is not random counts only if the grant's VM was named after that container.
 
 **Test.** `tests/bugs/isolation/sidecar_as_heir_moves_vm_by_reused_id.py`.

@@ -266,9 +266,20 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
   const Vm* const known = registry_.in_namespace(netns_cookie);
   const bool may_replace =
       earlier != nullptr || known == nullptr || common_id(holders_of(known->enrolments), enrolments).empty();
-  // A container that joins a registered VM may merely have an earlier one's id.
-  Enrolments founders = enrolments;
-  if (known != nullptr) std::erase_if(founders, std::mem_fn(&Enrolment::joined));
+  // A container that joins a registered VM may merely have an earlier one's id. If it outlasts the founder,
+  // its id counts only for a VM that was named after it.
+  const auto founders_for = [&](const Grant& grant) {
+    Enrolments founders = enrolments;
+    if (known == nullptr) return founders;
+    std::erase_if(founders, [&](const Enrolment& each) {
+      const bool is_named = grant.name == each.own_name || grant.aliases.contains(each.own_name);
+      return each.joined || (each.is_heir && !is_named);
+    });
+    return founders;
+  };
+  // A VM that has outlasted its founder is no namesake of itself.
+  const bool keeps_order =
+      earlier != nullptr && known != nullptr && std::ranges::any_of(enrolments, &Enrolment::is_heir);
   for (auto& [key, each] : grants_) {
     if (each.holders.empty()) continue;
     const std::string id = common_id(each.holders, enrolments);
@@ -277,7 +288,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
       continue;
     }
     const bool is_alike = each.given == container.tenant;
-    if (is_random(id) || (is_alike && !common_id(each.holders, founders).empty()))
+    if (is_random(id) || (is_alike && !common_id(each.holders, founders_for(each)).empty()))
       tenants.insert(each.tenant);
     if (is_random(id) && each.aliases.insert(asked).second) table_.put(key, each);
     has_namesake |= is_alike && !has_chosen &&
@@ -297,7 +308,7 @@ void Orders::inherit(const control::VmSpec& container, uint64_t netns_cookie, co
     tenants.insert(container.tenant);
   }
   const std::string own = control::tenant_of_its_own(std::to_string(netns_cookie));
-  if (tenants.empty() && (!has_namesake || is_exempt)) {
+  if (tenants.empty() && (!has_namesake || is_exempt || keeps_order)) {
     if (earlier != nullptr && has_chosen && earlier->tenant == own) erase(netns_cookie);
     return;
   }

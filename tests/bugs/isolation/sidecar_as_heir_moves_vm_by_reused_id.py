@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Under containerd, a container that restarts beside a sidecar gets the tenant that you gave another VM, if a sidecar with that id was once in that VM.
-# Harm: operations
-# Rank: 65
+# Status: fixed
 """Under containerd, `debug` is in db's network when the operator gives db red, and is deleted. A new `debug` joins web,
 which has the default tenant. web is restarted while debug runs. It must not be in red.
 
