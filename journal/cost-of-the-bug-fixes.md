@@ -63,6 +63,22 @@ So we ran a second, in which they waited 2 to 31 s, and longer under the earlier
 
 Larkspur had 99.7% or more on rings. Its median gain fell by 13% in the first series and 6% in the second. The gain of `large` follows the host's waits, so we draw nothing from it.
 
+## The last group of fixes, and the whole round
+
+The commands were the same, in two series of turns. Four small mends of failed hand-backs, restored sockets and tenants came after 76cf0ba6.
+
+| | 88c8ccee | 76cf0ba6, first series | 1e9fc9a4 | 76cf0ba6, second series |
+|---|---|---|---|---|
+| Larkspur, gain | 3.18, 2.62, 2.75 | 2.61, 3.01, 2.80 | 3.52, 2.72, 3.08 | 2.63, 2.75, 3.25 |
+| Its p99 over TCP's | 1.06, 1.13, 1.01 | 0.88, 0.99, 1.02 | 0.65, 1.01, 0.76 | **2.26, 1.85,** 0.93 |
+| Its percentage on rings | 98.2 to 98.4 | 99.9 to 100 | 99.9 to 100 | 99.9 to 100 |
+| `large`, gain | 1.24, 1.25, 1.28 | 2.29, 2.47, 2.45 | 2.26, 2.54, 2.76 | 2.45, 2.65, 2.96 |
+| Its p99 over TCP's | 1.04, 2.36, 1.16 | 0.67, 0.81, 0.59 | 1.60, 0.42, 0.62 | 0.63, 0.50, 0.59 |
+| Its percentage on rings | 65 to 73 | 98.7 to 99.1 | 99.3 | 99.1 to 99.3 |
+
+Larkspur's median gain is level with 0.4.0's, and 11% below that of 1e9fc9a4, within that commit's range. Two of its six runs had twice TCP's p99, which we did not trace.
+The gain of `large` over 0.4.0 comes from this release's earlier work on speed, and not from the fixes.
+
 ## The tail under migration
 
 [Earlier rounds](figures-of-0.5.0.md) gave the migrating shop a p99 of up to 17 times TCP's, beside other labs. We asked whether that is a lost wake-up or a stall.
