@@ -20,3 +20,8 @@ There was no wrong byte, no truncation and no hang. **The run still failed, for 
 | Two stalls of 0.9 s | **Not explained.** One epoll process stood still just after its agent had thawed. It did not recur in 44 more freezes |
 
 The tester widened two of the checker's rules after the run, for three of those resets and that end of file.
+
+## On the final code
+
+Another model that wrote none of the code repeated both loads for 420 s on a0a1597f, with the rules unchanged. No code has changed since. **All held,** and all 11 planted faults were caught.
+The recorded sessions carried 2.5 GB under 376 faults, and the soak 31.6 GB under 1,278. The soak allowed 263 alarms, of which 242 came from partitions, 17 after second faults and 4 from slow hand-overs.

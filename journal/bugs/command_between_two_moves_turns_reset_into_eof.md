@@ -8,7 +8,7 @@
 
 **Fix.** The hand-back of a reset that a dump has lost no longer counts as telling it. The guest keeps its note until its own program has read the error.
 
-**Cost.** The guest cannot tell whether a command or a dump took the error. So if the command has read the reset, the program may read it too, where plain TCP would give it an end of file.
+**Cost.** The guest cannot tell whether a command or a dump took the error. So if a command or a forked child has read the reset, the program may read it too, even after a single move, where plain TCP would give it an end of file.
 
 **What remains.** A socket that is passed with `SCM_RIGHTS` between the moves, and closed by its sender, still gives its receiver an end of file, as in 1e9fc9a4.
 By reading, the receiver has no note and [is not roused to make one](reset_between_two_moves_is_restored_as_eof.md).
