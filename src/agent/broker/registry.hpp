@@ -56,9 +56,9 @@ class Registry {
   [[nodiscard]] bool has_departed_owner(const control::VmSpec& spec) const {
     return with_.crashes.has_departed_owner(monitored(spec, 0));
   }
-  // Whether the fleet knows a VM that arrives, and only under other tenants than this.
-  [[nodiscard]] bool is_of_other_tenant(const control::VmSpec& spec) const {
-    return with_.crashes.is_of_other_tenant(monitored(spec, name_run(spec, true)));
+  // The keys of the tenants under which the fleet knows a VM that arrives.
+  [[nodiscard]] std::set<uint64_t> tenants_of_run(const control::VmSpec& spec) const {
+    return with_.crashes.tenants_of_run(monitored(spec, name_run(spec, true)));
   }
 
   // registry.cpp

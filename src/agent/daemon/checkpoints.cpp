@@ -6,7 +6,7 @@
 
 #include <asio/steady_timer.hpp>
 
-#include "agent/fleet/message.hpp"
+#include "agent/fleet/tenant_names.hpp"
 #include "agent/local/packing.hpp"
 #include "agent/processes/process.hpp"
 #include "base/error.hpp"
@@ -145,7 +145,7 @@ std::vector<control::Enrolment> Checkpoints::put_off_in(uint64_t netns_cookie) c
 bool Checkpoints::has_awaited_address(const control::VmSpec& vm) const {
   return std::ranges::any_of(crashes_.awaited(), [&](const fleet::AddressRecord& each) {
     return std::ranges::count(vm.addresses, each.key.address.text()) > 0 &&
-           (each.key.tenant == fleet::hash_of(vm.tenant) || vm.tenant == control::machines_tenant());
+           (each.key.tenant == fleet::key_of_tenant(vm.tenant) || vm.tenant == control::machines_tenant());
   });
 }
 
@@ -164,7 +164,7 @@ uint64_t Checkpoints::incarnation_for(const control::VmSpec& vm, const json& req
       registry_.members().contains(vm.name))
     return 0;
   for (const fleet::AddressRecord& awaited : crashes_.awaited()) {
-    if (awaited.key.tenant == fleet::hash_of(vm.tenant) &&
+    if (awaited.key.tenant == fleet::key_of_tenant(vm.tenant) &&
         std::ranges::count(vm.addresses, awaited.key.address.text()) > 0)
       return awaited.incarnation;
   }

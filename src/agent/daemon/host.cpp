@@ -532,9 +532,9 @@ json Host::add(const json& request, Registry::Entrance entrance) {
       spec.tenant = *tenant;
       keeps_tenant = false;
       answer["warning"] = warning_of_doubt(*orders_.grant_of(spec.name), *tenant);
-    } else if (is_unknown && arrives && spec.incarnation != 0 && registry_.is_of_other_tenant(spec)) {
-      // Crash news goes by tenant, so partners that arrive like this must get the same one on any host.
-      spec.tenant = "unknown-tenant";
+    } else if (const auto keys = registry_.tenants_of_run(spec);
+               is_unknown && arrives && !keys.empty() && !keys.contains(fleet::key_of_tenant(spec.tenant))) {
+      spec.tenant = fleet::unknown_tenant(*keys.begin());
       log::warning("tenant_in_doubt", {{"name", spec.name}});
       answer["warning"] = fmt::format("{} had a tenant on its last host, and is now in {}: give --tenant",
                                       spec.name, spec.tenant);

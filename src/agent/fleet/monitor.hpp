@@ -18,6 +18,7 @@
 #include "agent/fleet/silencings.hpp"
 #include "agent/fleet/store.hpp"
 #include "agent/fleet/strangers.hpp"
+#include "agent/fleet/tenant_names.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/jobs.hpp"
 
@@ -102,8 +103,8 @@ class CrashMonitor {
   // Whether a running VM, on any host, has one of these addresses.
   [[nodiscard]] bool has_owner(const MonitoredVm& vm) const;
   [[nodiscard]] bool has_departed_owner(const MonitoredVm& vm) const;
-  // Whether that run is on record, and only under other tenants.
-  [[nodiscard]] bool is_of_other_tenant(const MonitoredVm& vm) const;
+  // The keys of the tenants under which that run is on record.
+  [[nodiscard]] std::set<uint64_t> tenants_of_run(const MonitoredVm& vm) const;
 
   // The callbacks of a Sweeper, which may be inside the VM.
   Ruling rule(const std::string& name, const AddressKey& peer, Time heard);

@@ -16,7 +16,7 @@ constexpr Time kUnclaimed = 60s;
 std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
   std::vector<AddressKey> keys;
   keys.reserve(vm.addresses.size());
-  for (const Address& address : vm.addresses) keys.push_back({hash_of(vm.tenant), address});
+  for (const Address& address : vm.addresses) keys.push_back({key_of_tenant(vm.tenant), address});
   return keys;
 }
 
@@ -35,7 +35,7 @@ Resident resident_of(const MonitoredVm& vm) {
   Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
   for (const Address& address : vm.forward ? vm.addresses : sockets::link_local_addresses(vm.netns)) {
     if (std::ranges::count(vm.addresses, address) == 0)
-      resident.keys.push_back({hash_of(vm.tenant), address});
+      resident.keys.push_back({key_of_tenant(vm.tenant), address});
   }
   return resident;
 }
@@ -43,7 +43,7 @@ Resident resident_of(const MonitoredVm& vm) {
 }  // namespace
 
 void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Time restore_due) {
-  const uint64_t tenant = hash_of(vm.tenant);
+  const uint64_t tenant = key_of_tenant(vm.tenant);
   Resident resident = resident_of(vm);
 
   const bool is_host = !vm.forward && std::filesystem::equivalent(fmt::format("/proc/self/fd/{}", vm.netns),
@@ -149,7 +149,7 @@ void CrashMonitor::amend(const MonitoredVm& vm, bool keeps_addresses) {
     if (stays) next.keys.push_back(key);
     return stays;
   });
-  sweeper_.add(vm.name, hash_of(vm.tenant), vm.netns, next.keys);
+  sweeper_.add(vm.name, key_of_tenant(vm.tenant), vm.netns, next.keys);
   const bool has_new_process = next.anchor != watched.resident.anchor;
   const auto awaited = std::ranges::find_if(still_here, &AddressRecord::is_awaited);
   Resident claimed{next.keys, next.incarnation, awaited != still_here.end() ? awaited->anchor : next.anchor};
@@ -236,7 +236,7 @@ void CrashMonitor::condemn(const MonitoredVm& vm, bool had_departed) {
   bool was_here = false;
   for (const Directory::Dossier* known : node_.directory().on_host(identity_.self.endpoint.address)) {
     const AddressRecord record = known->record;
-    const bool is_link_local = record.key.tenant == hash_of(vm.tenant) && record.key.address.is_link_local();
+    const bool is_link_local = record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
     if (record.incarnation != vm.incarnation || record.host.boot != identity_.self.boot ||
         (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;
@@ -293,7 +293,7 @@ void CrashMonitor::lose(const MonitoredVm& vm, Exit exit, Time time_to_restore) 
   sweeper_.note_loss();
   const std::vector<AddressKey> keys = keys_of(vm);
   for (AddressRecord record : node_.directory().hosted()) {
-    const bool is_link_local = record.key.tenant == hash_of(vm.tenant) && record.key.address.is_link_local();
+    const bool is_link_local = record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
     if (record.incarnation != vm.incarnation || record.is_awaited() ||
         (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;
@@ -336,7 +336,7 @@ bool CrashMonitor::has_departed_owner(const MonitoredVm& vm) const {
   });
 }
 
-bool CrashMonitor::is_of_other_tenant(const MonitoredVm& vm) const {
+std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) const {
   const std::lock_guard lock(mutex_);
   std::set<uint64_t> tenants;
   for (const Address& address : vm.addresses) {
@@ -345,7 +345,7 @@ bool CrashMonitor::is_of_other_tenant(const MonitoredVm& vm) const {
         tenants.insert(known->record.key.tenant);
     }
   }
-  return !tenants.empty() && !tenants.contains(hash_of(vm.tenant));
+  return tenants;
 }
 
 // Those of its records that still have it running here.

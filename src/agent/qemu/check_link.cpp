@@ -14,7 +14,7 @@ constexpr size_t kMostUnanswered = 16384;  // a sweep asks again
 }  // namespace
 
 CheckLink::CheckLink(fleet::CrashMonitor& fleet, std::string name, const std::string& tenant)
-    : fleet_(fleet), name_(std::move(name)), tenant_(fleet::hash_of(tenant)) {}
+    : fleet_(fleet), name_(std::move(name)), tenant_(fleet::key_of_tenant(tenant)) {}
 
 serial::Ruled CheckLink::answer(const serial::Consult& question) {
   const Time now = steady_now();

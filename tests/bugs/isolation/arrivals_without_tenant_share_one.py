@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: VMs of different tenants that each get `vm arrive` with no `--tenant` are put in one tenant, with a warning, and may then share memory.
-# Harm: operations
-# Rank: 40
-# Why: The fleet has only a hash of a tenant's name, and partners hear of a crash only within one tenant.
+# Status: fixed
 """A VM of the tenant red and one of blue migrate to the same host, and `vm arrive` has no --tenant.
 
 `control` gives it.
