@@ -154,6 +154,23 @@ std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
   return fmt::format("{} of {} hosts answer", hosts, hosts);
 }
 
+// The next silence may be somewhat longer than any so far.
+std::string check_silences(const std::vector<std::filesystem::path>& folders) {
+  std::chrono::duration<double> longest{};
+  for (const auto& folder : folders) {
+    const nlohmann::json status = control::Client::if_running(folder).status();
+    const agent::Settings settings = control::Client::if_running(folder).call("settings");
+    const std::chrono::duration<double> allowed = fleet::patience_of(settings.fleet_partition_ms).with_one;
+    const decltype(longest) seen = fleet::Time(status.at("fleet").value("longest_silence_ms", int64_t{0}));
+    if (seen >= allowed * 3 / 4) {
+      base::fail("{} has not heard a healthy host for {:.1f} s, and resets connections after {:.1f} s",
+                 status.value("host", ""), seen.count(), allowed.count());
+    }
+    longest = std::max(longest, seen);
+  }
+  return fmt::format("the longest of a healthy host was {:.1f} s", longest.count());
+}
+
 std::vector<Check> checks_of_any_agent(const std::vector<std::filesystem::path>& folders) {
   using enum Outcome;
   return {
@@ -203,11 +220,24 @@ std::vector<Check> checks_of_host(const std::string& config_file,
        "Run systemctl start nearwire. Until then all connections use TCP."},
       {"fleet", kFailed, true, [=] { return check_fleet(folders); },
        "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
+      {"silences", kWarning, true, [=] { return check_silences(folders); },
+       "Set fleet.partition_ms to \"patient\" on every host, or to a number above that silence. A crashed "
+       "host's partners then wait that long for their errors."},
       {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", base::cgroup2_mount().native()); },
        "Mount cgroup2. Only the lab, the demo and the benchmarks need it."},
   };
   std::ranges::copy(checks_of_real_vms(folders), std::back_inserter(checks));
   return checks;
+}
+
+bool needs_agent(const Check& check) {
+  return check.name == std::string_view("fleet") || check.name == std::string_view("silences");
+}
+
+bool has_agent(const std::vector<Finding>& findings) {
+  return std::ranges::any_of(findings, [](const Finding& each) {
+    return each.check == std::string_view("agent") && each.outcome == Outcome::kOk;
+  });
 }
 
 }  // namespace
@@ -222,7 +252,7 @@ std::vector<Finding> examine(const std::string& config_file,
   for (const Check& check : checks) {
     if (check.needs_root && geteuid() != 0) {
       findings.push_back({check.name, Outcome::kSkipped, "needs root", ""});
-    } else if (check.name == std::string("fleet") && findings.back().outcome != Outcome::kOk) {
+    } else if (needs_agent(check) && !has_agent(findings)) {
       findings.push_back({check.name, Outcome::kSkipped, "needs the agent", ""});
     } else {
       try {

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 import yaml
-from cluster import Cluster
+from cluster import PACKAGES, Cluster
 from debian_system import build_package, make_debian
-from harness import NEARWIRE, wait_until
+from harness import NEARWIRE, conda_program, wait_until
 from images import image, write_test_images
 from test_podman import CONNECTION_LOST, SETTINGS
 
@@ -90,7 +90,8 @@ def check_monitoring(cluster):
     wait_until(lambda: pair in metrics().stdout, "the pair's metrics", 90)
     assert json.loads(cluster.get("configmap", "nearwire-dashboard")["data"]["nearwire.json"])["panels"]
     values = "--set=image.repository=x,metricsPort=9740,monitoring.operator=true,monitoring.labels.by=us"
-    made = yaml.safe_load_all(cluster.helm("template", KUBERNETES / "chart", values).stdout)
+    with_key = "--set=fleet.existingSecret=own"
+    made = yaml.safe_load_all(cluster.helm("template", KUBERNETES / "chart", values, with_key).stdout)
     (alerts,) = [each for each in made if each["kind"] == "PrometheusRule"]
     assert alerts["spec"] == yaml.safe_load((KUBERNETES / "chart/files/alerts.yaml").read_text())
     assert alerts["metadata"]["labels"]["by"] == "us"
@@ -99,7 +100,7 @@ def check_monitoring(cluster):
 def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstall(host, cluster):
     cluster.start_containerd([build_agent_image(host), *write_test_images(host.folder)])
     cluster.start_kubernetes()
-    deploy(cluster, "install")
+    deploy(cluster, "install", "fleet.port=7946")
     start_pair(cluster, "server", "client", SERVICE)
     start_pod(cluster, "plain", "glibc", SERVICE, annotations={"nearwire/enabled": "false"})
     listed = cluster.kubectl("exec", "daemonset/nearwire", "--", "nearwire", "vm", "list", "--json").stdout
@@ -116,6 +117,7 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
     deploy(cluster, "upgrade", "settings.budget=64Mi", *MONITORING)
     assert host.ask("status")["hosts"][0]["budget_bytes"] == 64 << 20
     assert cluster.get("secret", "nearwire-fleet")["data"] == key
+    assert cluster.get("service", "nearwire-fleet")["spec"]["ports"][0]["port"] == 7946
     host.expect_rings("default/server", "default/client")
     check_monitoring(cluster)
 
@@ -124,6 +126,30 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
     assert cluster.kubectl("exec", "client", "--", "/program", SERVICE, 2000).stdout == "checked\n"
     assert [list(state_of(cluster, pod)) for pod in ("server", "client", "plain")] == [["running"]] * 3
     cluster.kubectl("delete", "pod", "client", "--grace-period=1")
+
+
+def render(*settings):
+    helm = conda_program("kubelet", *PACKAGES).with_name("helm")
+    values = [f"--set={each}" for each in ("image.repository=x", *settings)]
+    return subprocess.run([helm, "template", KUBERNETES / "chart", *values], capture_output=True, text=True)
+
+
+def test_with_no_cluster_to_ask_the_chart_makes_no_key():
+    refused = render()
+    assert refused.returncode != 0 and "set fleet.existingSecret" in refused.stderr
+    assert "kind: Secret" not in render("fleet.existingSecret=own").stdout
+
+
+def test_the_charts_agents_are_patient_unless_told_otherwise():
+    def settings(*values):
+        made = yaml.safe_load_all(render("fleet.existingSecret=own", *values).stdout)
+        (agents,) = [each for each in made if each["kind"] == "DaemonSet"]
+        words = agents["spec"]["template"]["spec"]["containers"][0]["args"]
+        return dict(word.split("=", 2)[1:] for word in words if word.startswith("--set="))  # The last counts.
+
+    assert settings()["fleet.partition_ms"] == "patient"
+    assert settings()["fleet.listen"].endswith(":9742")
+    assert settings("settings.fleet.partition_ms=1400")["fleet.partition_ms"] == "1400"
 
 
 def test_the_chart_has_the_version_of_the_program():

@@ -18,7 +18,7 @@ class Evidence : public testing::Test {
   Simulation& start(size_t hosts, Time patience = kPatience) {
     return fleet_.emplace(
         hosts, 2, seed,
-        Simulation::Options{.clocks_differ = true, .note_condemned = false, .patience = patience});
+        Simulation::Options{.clocks_differ = true, .note_condemned = false, .patience = {patience}});
   }
   void TearDown() override {
     if (HasFailure()) std::cerr << "seed " << seed << '\n';

@@ -25,7 +25,7 @@ struct Story {
 // Everything that host 0 can observe, with its time.
 std::vector<std::string> play(const Story& story, bool lives) {
   Simulation fleet(3, 2, test_seed(),
-                   {.clocks_differ = true, .note_condemned = false, .patience = story.patience});
+                   {.clocks_differ = true, .note_condemned = false, .patience = {story.patience}});
   const size_t socket = fleet.connect(0, 1);
   if (story.before) story.before(fleet);
   fleet.run(3s);

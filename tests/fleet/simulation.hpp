@@ -126,7 +126,7 @@ class Simulation {
     bool clocks_differ = false;
     bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
     bool measure_work = false;
-    Time patience = kPatience;
+    Patience patience{};
   };
 
   // Returns once every host has had the time to learn of every VM. VM n * hosts + h starts on host h.

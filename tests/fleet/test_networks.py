@@ -150,6 +150,19 @@ def test_a_waiting_connect_fails_though_the_news_is_late(make_lab):
     assert "Connection" in caller.output() and time.time() - crashed < PROMISE
 
 
+def test_a_patient_fleet_keeps_connections_through_a_cut_and_reports_a_vms_crash_in_time(make_lab):
+    lab = make_lab(2, 2, up_args=["--set", "fleet.partition_ms=patient"])
+    for vm in "vm0", "vm1":
+        serve(lab, vm)
+    survivor, partner = Partner(lab, "vm2", "vm0", "again"), Partner(lab, "vm2", "vm1")
+    act(lab, "partition", "host0")
+    time.sleep(1.5 * PROMISE)
+    act(lab, "heal", "host0")
+    survivor.assert_intact()
+    wait_until(lambda: all(fleet["long_silences"] > 0 for fleet in fleets(lab)), "the silence to be counted")
+    partner.assert_failed(act(lab, "crash", "vm1"))
+
+
 @pytest.mark.parametrize("setting", ["4000", "never"])
 def test_an_operator_can_have_longer_partitions_kept(make_lab, setting):
     lab = make_lab(2, 2, up_args=["--set", f"fleet.partition_ms={setting}"])

@@ -17,6 +17,9 @@ def test_a_working_lab_passes_and_a_partition_shows(lab):
     assert ok and checks["agent"]["outcome"] == checks["hand-back"]["outcome"] == "ok"
     lab.cli("lab", "partition", "host0")
     wait_until(lambda: "cannot reach" in examine(env=lab.env)[1]["fleet"]["detail"], "the partition to show")
+    lab.cli("lab", "heal", "host0")
+    wait_until(lambda: examine(env=lab.env)[1]["silences"]["outcome"] == "warning", "the silence to show")
+    assert "patient" in examine(env=lab.env)[1]["silences"]["fix"]
 
 
 def test_a_missing_capability_is_named_with_a_fix():

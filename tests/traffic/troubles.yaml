@@ -14,6 +14,7 @@ tests:
       - {series: 'nearwire_drained{host="well"}', values: 0+0x70}
       - {series: 'nearwire_drained{host="drained"}', values: 1+0x70}
       - {series: 'nearwire_fleet_known_hosts{host="well"}', values: 5+0x70}
+      - {series: 'nearwire_fleet_mute_hosts{host="well"}', values: 0+0x40 1+0x29}
       - {series: 'nearwire_fleet_reachable_hosts{host="well"}', values: 5+0x40 4+0x29}
       - {series: 'nearwire_service_saved_cores{service_workload="db",estimate="likely"}', values: 1+0x70}
       - {series: 'nearwire_service_saved_cores{service_workload="edge",estimate="likely"}', values: -1+0x70}
@@ -27,6 +28,7 @@ tests:
           - {labels: '{alertname="NearwireAgentGone",host="gone"}', value: 1}
           - {labels: '{alertname="NearwireWorkerKeepsRestarting",host="restless"}', value: 1}
           - {labels: '{alertname="NearwireHostsUnreachable"}', value: 1}
+          - {labels: '{alertname="NearwireAgentsCannotHearEachOther"}', value: 1}
           - {labels: '{alertname="NearwireBudgetSpent",host="poor"}', value: 1}
           - {labels: '{alertname="NearwireLeftDrained",host="drained"}', value: 1}
           - {labels: '{alertname="NearwireCostsMoreThanItSaves",service_workload="edge"}', value: 1}

@@ -10,12 +10,15 @@ image:
 runtimeClass: nearwire
 
 # The agent's settings, with the keys of agent.toml, such as {budget: 512Mi, tcp.ports: [22]}.
+# Here fleet.partition_ms is "patient" unless you set it, so a node may be silent for a minute, and several for two.
 settings: {}
 
 fleet:
-  # The UDP port on each node at which the agents tell each other of crashes.
-  port: 7946
-  # A Secret whose entry `key` has at least 32 bytes. Without it, the chart makes one.
+  # The UDP port on each node at which the agents tell each other of crashes. With 0, an upgrade keeps its port, and a
+  # new installation takes 9742.
+  port: 0
+  # A Secret whose entry `key` has at least 32 bytes. Without it, the chart makes one. You must name one for
+  # `helm template`, and so for Argo CD, where the chart cannot find the key that it has made before.
   existingSecret: ""
 
 # A TCP port on each node for Prometheus, or 0 for none. It has no authentication, and shows pods' names,

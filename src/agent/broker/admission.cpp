@@ -289,7 +289,12 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives, bo
 
 Vm& Registry::admit_new(const control::VmSpec& spec, Netns netns, bool discovered, bool arrives) {
   check_room(spec.name, netns);
-  if (members_.contains(spec.name)) remove(spec.name);
+  if (members_.contains(spec.name)) {
+    const Vm& earlier = vm(spec.name);
+    if (earlier.netns_cookie != netns.cookie && earlier.spec.pid != spec.pid)
+      with_.crashes.note_replacement(spec.name);
+    remove(spec.name);
+  }
   if (const Vm* twin = in_namespace(netns.cookie); twin != nullptr && life::is_registered(twin->state))
     remove(std::string(twin->spec.name));
   forget_if([&](const Vm& vm) {

@@ -80,9 +80,10 @@ std::string log_level(const std::string& word) {
 }
 
 std::string patience(const std::string& word) try {
-  return lower_case(word) == "never" ? "never" : std::to_string(number(1400, 3'600'000)(word));
+  const std::string name = lower_case(word);
+  return name == "patient" || name == "never" ? name : std::to_string(number(1400, 3'600'000)(word));
 } catch (const std::exception& error) {
-  base::fail("{}, nor \"never\"", error.what());
+  base::fail("{}, nor \"never\" or \"patient\"", error.what());
 }
 
 std::string text(const std::string& word) {

@@ -32,7 +32,7 @@ struct Settings {
   std::vector<std::string> fleet_peers;
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
   std::string fleet_second_key_file;
-  std::string fleet_partition_ms = "1400";  // or "never"
+  std::string fleet_partition_ms = "1400";  // or "patient" or "never"
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, restart_seconds,
                                                 tcp_vms, tcp_ports, discovery_enabled, discovery_folder,

@@ -49,6 +49,13 @@ void Directory::release(const Resident& vm) {
   }
 }
 
+void Directory::drop_claims(const Resident& vm) {
+  for (const AddressKey& key : vm.keys) {
+    const auto found = claims_.find(key);
+    if (found != claims_.end() && found->second.vm.incarnation == vm.incarnation) claims_.erase(found);
+  }
+}
+
 void Directory::end(const Resident& vm, VmFate fate, Time since) {
   const auto mark = vm.anchor == kExited ? std::optional(kExited) : std::nullopt;
   for (const AddressKey& key : vm.keys) {

@@ -119,6 +119,8 @@ class Directory {
   void claim(const Resident& vm, Arrival arrival, Time now);
   // The VM is no longer here, but its records stand until another host's replace them.
   void release(const Resident& vm);
+  // Its records stand, and are no longer defended against a next owner's.
+  void drop_claims(const Resident& vm);
   // These two only change records that still place this incarnation here. `since` is the time of the event.
   // An anchor of kExited goes into the record.
   void end(const Resident& vm, VmFate fate, Time since);

@@ -47,6 +47,11 @@ std::string read_key(const std::filesystem::path& file, const char* setting) try
   base::fail("{}: {}", setting, error.what());
 }
 
+Patience patience_of(const std::string& partition_ms) {
+  if (partition_ms == "patient") return kPatient;
+  return {partition_ms == "never" ? kGreatestAge : Time(std::stoul(partition_ms))};
+}
+
 std::set<Address> own_addresses() {
   std::set<Address> addresses;
   for (const int family : {AF_INET, AF_INET6}) {
@@ -61,7 +66,7 @@ FleetIdentity::FleetIdentity(const FleetSettings& settings)
     : alone(settings.listen.empty()),
       self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
       secret(settings.key, settings.second_key),
-      patience(settings.partition_ms == "never" ? kGreatestAge : Time(std::stoul(settings.partition_ms))) {
+      patience(patience_of(settings.partition_ms)) {
   if (alone && !settings.peers.empty()) base::fail("fleet.peers is set, so fleet.listen must be too");
   for (const std::string& peer : settings.peers) {
     seeds.push_back(host_endpoint("fleet.peers", peer));

@@ -134,9 +134,10 @@ Membership::ProbeRound Membership::tick(Time now) {
   return round;
 }
 
-// Nobody here was probing for so long, so any host may have failed, or come back for a while.
+// Nobody here was probing for so long, so a host may have failed, or come back for a while. Those that others
+// observe are left to their alarms, since an agent that is short of time must not take on more.
 void Membership::discount(Time lost, Time now) {
-  for (const Endpoint& host : ring_) {
+  for (const Endpoint& host : observed()) {
     doubts_.try_emplace(host);
     owe(host, now - lost);
   }
@@ -201,6 +202,7 @@ void Membership::advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRoun
   doubt.vouched = std::max(doubt.vouched, excused_until(host, now));
   const Time alive = last_alive(host, doubt);
   doubt.silence = now - alive;
+  if (Time& longest = members_.at(host).silence; doubt.rounds > 1) longest = std::max(longest, doubt.silence);
   if (doubt.silence <= kHeartbeat + kTick) doubt.lag = link.lag();
   doubt.unanswered = doubt.probed;
   if (doubt.unanswered >= doubt.stale_until) doubt.confirmed = doubt.unanswered;

@@ -112,6 +112,10 @@ class Membership {
   // Somebody's connections are at stake, so this host listens for a silent one's VMs again.
   void reopen(const Endpoint& host, Time now);
 
+  // The longest time for which nobody has heard the host or its VMs, since the last call. One missed probe
+  // does not count.
+  Time take_silence(const Endpoint& host) { return std::exchange(members_.at(host).silence, {}); }
+
   // The host's agent can be asked from now on.
   void note_session(const Endpoint& host, Time now);
   // Answers an inquiry, and probes `host` so as to know more next time.
@@ -183,6 +187,7 @@ class Membership {
     Time prompt = kNever;       // see note_prompt
     Time answered = kNever;     // when the last answer came
     Time met = kNever;          // when the present session with its agent began
+    Time silence{};             // see take_silence
     bool has_answered = false;  // a question of this agent's own
     bool is_reachable = false;
     bool is_mute = false;

@@ -42,7 +42,7 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
       gone_(std::move(gone)),
       folder_(state_folder),
       node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
-      strangers_(node_, identity_.self, hash_of(settings.own_tenant), identity_.patience),
+      strangers_(node_, identity_.self, hash_of(settings.own_tenant)),
       store_(state_folder, identity_.self.boot) {
   if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
   const Store::Contents stored = store_.load();
@@ -116,15 +116,25 @@ nlohmann::json CrashMonitor::status() const {
   const std::lock_guard lock(mutex_);
   const Node::Counters& counters = node_.counters();
   const Sweeper::Counts checks = sweeper_.counts();
-  return {{"known_hosts", node_.known_hosts() + 1},  {"reachable_hosts", node_.reachable_hosts() + 1},
-          {"mute_hosts", node_.mute_hosts()},        {"hosts_told_of_pause", node_.hosts_told()},
-          {"addresses", node_.directory().size()},   {"datagrams_received", counters.received},
-          {"datagrams_sent", counters.sent},         {"datagrams_rejected", counters.rejected},
-          {"datagrams_repeated", counters.repeated}, {"datagrams_forwarded", counters.forwarded},
-          {"echoes_sent", counters.echoes},          {"alarms_raised", counters.alarms},
-          {"host_verdicts", counters.verdicts},      {"sockets_reset", checks.reset},
-          {"sockets_challenged", checks.challenged}, {"vm_checks", checks.steps},
-          {"vm_censuses", checks.censuses}};
+  return {{"known_hosts", node_.known_hosts() + 1},
+          {"reachable_hosts", node_.reachable_hosts() + 1},
+          {"mute_hosts", node_.mute_hosts()},
+          {"hosts_told_of_pause", node_.hosts_told()},
+          {"addresses", node_.directory().size()},
+          {"datagrams_received", counters.received},
+          {"datagrams_sent", counters.sent},
+          {"datagrams_rejected", counters.rejected},
+          {"datagrams_repeated", counters.repeated},
+          {"datagrams_forwarded", counters.forwarded},
+          {"echoes_sent", counters.echoes},
+          {"alarms_raised", counters.alarms},
+          {"host_verdicts", counters.verdicts},
+          {"sockets_reset", checks.reset},
+          {"sockets_challenged", checks.challenged},
+          {"vm_checks", checks.steps},
+          {"vm_censuses", checks.censuses},
+          {"long_silences", counters.long_silences},
+          {"longest_silence_ms", counters.longest_silence.count()}};
 }
 
 std::vector<std::string> CrashMonitor::other_hosts() const {

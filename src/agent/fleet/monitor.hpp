@@ -82,6 +82,8 @@ class CrashMonitor {
   void await_restore(const std::string& name, Time limit);
   // The records of such VMs, on any host.
   [[nodiscard]] std::vector<AddressRecord> awaited() const;
+  // The VM's name goes to a new run, and `remove` follows. The end of its process still counts as its crash.
+  void note_replacement(const std::string& name);
   // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
   bool remove(const std::string& name, Exit exit);
   // The VM was removed while it ran on, and has crashed since. That counts while no other host has announced
@@ -130,6 +132,7 @@ class CrashMonitor {
     bool is_host;
     NetnsName netns;
     bool is_being_dumped = false;
+    bool is_replaced = false;
     // Set when it is found with no link. Ticks count it down, so a standstill does not.
     int unplugged_ticks = 0;
     Time reconnected_by = kNever;  // if the last worker left it so

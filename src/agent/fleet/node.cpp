@@ -25,7 +25,7 @@ bool due(Time& next, Time period, Time now) {
 }  // namespace
 
 Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-           Time patience)
+           Patience patience)
     : self_(self),
       secret_(secret),
       patience_(patience),
@@ -73,12 +73,13 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
   // long as this host, and the wait is only to see whether the partition has just healed.
   // Just after a healing the records are out of date, and the VM has far more likely come from a host that is
   // back.
-  const bool crossed = arrival == Arrival::kNew && now - returned_ >= kCatchingUp &&
-                       std::ranges::any_of(vm.keys, [&](const AddressKey& key) {
-                         const AddressRecord* known = directory_.find(key);
-                         return known != nullptr && membership_.failing(known->host.endpoint);
-                       });
-  const Time silence_from = now + (crossed ? patience_ : 0ms);
+  Time silence_from = now;
+  for (const AddressKey& key : vm.keys) {
+    const AddressRecord* known = directory_.find(key);
+    if (arrival == Arrival::kNew && now - returned_ >= kCatchingUp && known != nullptr &&
+        membership_.failing(known->host.endpoint))
+      silence_from = now + patience_with(known->host.endpoint);
+  }
   membership_.hurry(std::min(silence_from, now + kPatience) + kHeartbeat);
   // A silent host may have had the address, and never have been heard by this agent.
   if (arrival == Arrival::kNew && membership_.worst_presumption() == Presumption::kLost) {
@@ -173,6 +174,7 @@ void Node::note_return(const Endpoint& host, Time now) {
   if (!std::exchange(state.silent, false)) return;
   // The resets that followed the verdict never reached it, so it has to learn of the verdict.
   state.answer_due = true;
+  state.is_one_of_several = false;
   state.unanswered = 0;
   partitioned_ = returned_ = last_gap_ = now;
   effects_.returned.push_back(host);
@@ -192,6 +194,24 @@ void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
     directory_.note_silent(host, membership_.silence_of(host)->began, now);
     if (membership_.would_observe(host)) directory_.adopt(host);
   }
+  group_silences(hosts);
+}
+
+// The hosts behind one fault need not fall silent in the same moment, as routes are withdrawn one by one.
+void Node::group_silences(const std::vector<Endpoint>& judged) {
+  const Time began = membership_.silence_of(judged.front())->began;
+  std::vector<Endpoint> group = membership_.unheard_since(kForever);
+  std::erase_if(group, [&](const Endpoint& host) {
+    return abs(membership_.silence_of(host)->began - began) > kLongestQueue;
+  });
+  if (group.size() < 2) return;
+  for (const Endpoint& host : group) peers_.at(host).is_one_of_several = true;
+}
+
+Time Node::patience_with(const Endpoint& host) const {
+  const auto found = peers_.find(host);
+  return found != peers_.end() && found->second.is_one_of_several ? patience_.with_several
+                                                                  : patience_.with_one;
 }
 
 // Has the connections to silent hosts looked at: when the patience runs out, and ever more rarely afterwards.
@@ -200,7 +220,7 @@ void Node::revisit_silent_hosts(Time now) {
   std::vector<Endpoint> hosts;
   Time wait = kMostRevisit;
   for (const Endpoint& host : membership_.unheard_since(kForever)) {
-    const Time overdue = now - membership_.silence_of(host)->began - patience_;
+    const Time overdue = now - membership_.silence_of(host)->began - patience_with(host);
     if (overdue >= -kPatience) hosts.push_back(host);
     wait = std::min(wait, std::max({kLeastRevisit, overdue / 8, -overdue - kPatience}));
   }
@@ -224,7 +244,7 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 
 void Node::forget_old(Time now) {
   directory_.drop_old(now - kMemory, kForgetting / kSync);
-  for (const Endpoint& host : membership_.unheard_since(now - patience_ - kMemory)) {
+  for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {
     directory_.drop_host(host);
     OtherHost& state = peers_.at(host);
     state.received = 0;

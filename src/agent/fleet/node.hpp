@@ -64,12 +64,15 @@ class Node {
     uint64_t echoes = 0;
     uint64_t alarms = 0;
     uint64_t verdicts = 0;
+    // These two are of hosts whose agents had been running all along, as their next datagrams showed.
+    Time longest_silence{};
+    uint64_t long_silences = 0;  // of kPatience or more
   };
 
-  // `random` must differ each time that an agent starts. `patience` is how long a host or a VM may be silent
-  // before its connections are reset: from kPatience to kGreatestAge.
+  // `random` must differ each time that an agent starts. Both times of `patience` are from kPatience to
+  // kGreatestAge.
   Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-       Time patience = kPatience);
+       Patience patience = {});
 
   // Takes in a record that was stored or received.
   void learn(const AddressRecord& record, Time now);
@@ -114,6 +117,8 @@ class Node {
 
   // `silence_from` is what `welcome` returned for the VM that has the connections.
   [[nodiscard]] Ruling ruling(const AddressKey& peer, Time now, Time silence_from = kNever) const;
+  // How long its present silence may last.
+  [[nodiscard]] Time patience_with(const Endpoint& host) const;
   // What a sweep of `vm` asks: it reports when it last heard `peer`, which may be kNever, and gets the
   // ruling.
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
@@ -142,6 +147,7 @@ class Node {
     PeerLink link;
     bool seed = false;
     bool silent = false;
+    bool is_one_of_several = false;  // in its present silence
     bool heeds_pauses = false;
     uint64_t received = 0;        // of its log
     uint64_t acknowledged = 0;    // of ours
@@ -192,6 +198,7 @@ class Node {
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
   void judge(const std::vector<Endpoint>& hosts, Time now);
+  void group_silences(const std::vector<Endpoint>& judged);
   void revisit_silent_hosts(Time now);
   void suspect_vacant_addresses(Time now);
   void add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const;
@@ -230,7 +237,7 @@ class Node {
 
   HostBoot self_;
   Secret secret_;
-  Time patience_;
+  Patience patience_;
   std::mt19937_64 random_;  // what it draws need only be unique: nobody without the key can use it
   uint64_t session_;
   uint64_t counter_ = 0;

@@ -47,7 +47,11 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   if (through ? membership_.heard_of(from, heard, now) : membership_.heard(from, heard))
     note_return(from, now);
   if (through && membership_.heard(*through, heard)) note_return(*through, now);
-  if (admission == PeerLink::Admission::kNewSession) {
+  // A host with a new agent may have been down.
+  if (const Time silence = membership_.take_silence(from); admission != PeerLink::Admission::kNewSession) {
+    counters_.longest_silence = std::max(counters_.longest_silence, silence);
+    if (silence >= kPatience) ++counters_.long_silences;
+  } else {
     begin_session(from, sender, now);
     last_gap_ = now;  // its VMs may be far older than the news of them
   }

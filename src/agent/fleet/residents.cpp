@@ -197,6 +197,12 @@ void CrashMonitor::note_disconnection(const std::string& name, const Address& ad
   commit();
 }
 
+void CrashMonitor::note_replacement(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = vms_.find(name); found != vms_.end())
+    found->second.is_replaced = found->second.resident.anchor.pid != 0 && !found->second.departed;
+}
+
 bool CrashMonitor::remove(const std::string& name, Exit exit) {
   const std::lock_guard lock(mutex_);
   const auto removed = vms_.extract(name);
@@ -222,6 +228,8 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
     node_.directory().end(vm.resident, VmFate::kDead, steady_now());
   } else if (exit == Exit::kEnded) {
     for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
+  } else if (removed.mapped().is_replaced) {
+    node_.directory().drop_claims(vm.resident);
   } else if (!vm.departed || (identity_.alone && !is_awaited)) {
     node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
   }

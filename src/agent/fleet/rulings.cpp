@@ -53,7 +53,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   const Standing standing = known->standing();
   if (standing == Standing::kMissing || standing == Standing::kGivenUp) {
     const Time since = known->missing_since.value_or(record.since);
-    presume(ruling, *known, since + kSettling, since + patience_, now);
+    presume(ruling, *known, since + kSettling, since + patience_.with_one, now);
     // What answers the pings may be a next owner.
     if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
     ruling.last_call = since + kLastCalls;
@@ -89,7 +89,7 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;
   const Time due = std::clamp(peer.learned + kRepeats, died + kAwaitingOwner, died + kAwaitingOwnerAtMost);
-  ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_});
+  ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_.with_one});
   // What has spoken since the death is its kernel, or a next owner on any host.
   const bool is_queued =
       peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now);
@@ -144,7 +144,7 @@ Ruling Node::reviewed_ruling(const AddressKey& peer, Time now, Time silence_from
 void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due,
                    Time now) const {
   if (ruling.presumption == Presumption::kLost) return;
-  ruling.doubted_from = std::max(doubted_from, now - patience_ + kTick);
+  ruling.doubted_from = std::max(doubted_from, now - patience_with(peer.record.host.endpoint) + kTick);
   ruling.rests_on_asking = may_be_elsewhere(peer);
   const bool lost = now >= due && peer.heard < ruling.doubted_from &&
                     !may_be_queued(peer, doubted_from, ruling.rests_on_asking, now);
@@ -171,9 +171,10 @@ void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time 
                            Time now) const {
   const Endpoint& host = peer.record.host.endpoint;
   if (const auto silence = membership_.silence_of(host)) {
-    const Time due = silence->began + patience_ - kTick / 2;
+    const Time patience = patience_with(host);
+    const Time due = silence->began + patience - kTick / 2;
     // With a long patience, the VMs are left alone until the end of it is near.
-    if (now < due - kPatience && peer.heard < silence->began - patience_) return;
+    if (now < due - kPatience && peer.heard < silence->began - patience) return;
     // If everybody has just been asked, the VM's own questions are enough to find a partition that has
     // healed.
     const Time needed = silence_from - (silence->is_fresh ? 2 * kTick : 0ms);

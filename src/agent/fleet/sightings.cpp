@@ -150,7 +150,7 @@ void Node::weigh_sightings(Time now) {
 // A new agent would count such a VM's silence from when it went missing.
 void Node::remind_of_adrift_vms(const Endpoint& host, Time now) {
   Message message;
-  for (const Directory::Dossier* vm : directory_.adrift_and_heard_since(now - patience_)) {
+  for (const Directory::Dossier* vm : directory_.adrift_and_heard_since(now - patience_.with_one)) {
     if (message.sightings.size() < kSightingsPerMessage)
       message.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
   }

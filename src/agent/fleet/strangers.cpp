@@ -74,10 +74,11 @@ bool Strangers::may_have_succeeded(const AddressKey& peer, Time now) const {
 }
 
 bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
-  if (vm.is_adrift()) return now < vm.missing_since.value_or(vm.learned) + patience_ + kLongestDoubt;
+  const Time patience = node_.patience_with(vm.record.host.endpoint);
+  if (vm.is_adrift()) return now < vm.missing_since.value_or(vm.learned) + patience + kLongestDoubt;
   if (vm.record.fate != VmFate::kRunning) return false;
   const auto silence = node_.membership().silence_of(vm.record.host.endpoint);
-  return !silence || now < silence->began + patience_ + kLongestDoubt;
+  return !silence || now < silence->began + patience + kLongestDoubt;
 }
 
 Directory::Dossiers Strangers::stand_ins(const Address& peer) const {

@@ -17,8 +17,8 @@ Ruling choose_ruling(const Ruling& own, Ruling strangers, const Address& peer, c
 
 class Strangers {
  public:
-  Strangers(Node& node, const HostBoot& self, uint64_t own_tenant, Time patience)
-      : node_(node), self_(self), own_tenant_(own_tenant), patience_(patience) {}
+  Strangers(Node& node, const HostBoot& self, uint64_t own_tenant)
+      : node_(node), self_(self), own_tenant_(own_tenant) {}
 
   // Adds the keys by which the containers know these peers.
   [[nodiscard]] std::set<AddressKey> with_aliases(std::set<AddressKey> peers) const;
@@ -37,7 +37,6 @@ class Strangers {
   Node& node_;
   const HostBoot self_;
   const uint64_t own_tenant_;
-  const Time patience_;
 };
 
 }  // namespace nearwire::fleet

@@ -31,6 +31,17 @@ inline constexpr int kLeastRounds = 3;           // of pressing, before a verdic
 inline constexpr Time kHeldUp = 2 * kHeartbeat;  // a longer time between two rounds: the agent stood still
 inline constexpr Time kAskingThroughACut = kShortCut + kTick;  // for a peer that has no host to vouch for it
 
+// How long a silence may last before it costs connections.
+struct Patience {
+  Time with_one = kPatience;  // of a host, or of a VM that is between two hosts
+  Time with_several =
+      with_one;  // of hosts that fell silent together, which is more often the network's doing
+};
+// The setting "patient". It keeps connections through a cloud's pauses and a switch's restart. It is not the
+// default, since a host's crash is owed its errors within kErrorDue. Choose it where a needless reset costs
+// more than a late error: see journal/patience.md.
+inline constexpr Patience kPatient{1min + kPatience, 2min + kPatience};
+
 // These come from networks and kernels, and not from the promise.
 inline constexpr Time kLongestQueue = 10s;    // no packet is taken to wait longer than this
 inline constexpr Time kLongestDrain = 3min;   // nor a dead VM's kernel to go on delivering

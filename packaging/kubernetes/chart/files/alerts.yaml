@@ -18,6 +18,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No agent reaches all the hosts. If one is gone for good, run `nearwire fleet retire`."
+      - alert: NearwireAgentsCannotHearEachOther
+        expr: max(nearwire_fleet_mute_hosts) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A host answers pings and its agent is not heard, so news of crashes does not pass. Check that every agent runs, has the same key, and gets UDP at its port."
       - alert: NearwireBudgetSpent
         expr: >-
           sum by (host) (rate(nearwire_local_tcp_bytes_total{reason="budget"}[10m]))

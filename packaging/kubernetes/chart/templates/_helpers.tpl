@@ -9,6 +9,11 @@ image: {{ printf "%s:%s" $repository (toString (.Values.image.tag | default .Cha
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 {{- end }}
 
+{{- define "nearwire.fleetPort" -}}
+{{- $earlier := lookup "v1" "Service" .Release.Namespace (printf "%s-fleet" .Release.Name) }}
+{{- .Values.fleet.port | default (dig "spec" "ports" (list (dict "port" 9742)) $earlier | first).port }}
+{{- end }}
+
 {{/* An argument for each setting. Keys may be dotted or nested. */}}
 {{- define "nearwire.settings" -}}
 {{- range $key, $value := .settings }}

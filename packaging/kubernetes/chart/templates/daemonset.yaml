@@ -56,9 +56,10 @@ spec:
           args:
             - agent
             - --name=$(NODE_NAME)
-            - --set=fleet.listen=[$(NODE_ADDRESS)]:{{ .Values.fleet.port }}
+            - --set=fleet.listen=[$(NODE_ADDRESS)]:{{ include "nearwire.fleetPort" . }}
             - --set=fleet.peers={{ .Release.Name }}-fleet.{{ .Release.Namespace }}.svc
             - --set=fleet.key_file=/etc/nearwire/fleet/key
+            - --set=fleet.partition_ms=patient
             {{- with .Values.metricsPort }}
             - --set=metrics.listen=:{{ . }}
             {{- end }}

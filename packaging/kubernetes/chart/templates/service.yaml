@@ -11,4 +11,4 @@ spec:
   ports:
     - name: fleet
       protocol: UDP
-      port: {{ .Values.fleet.port }}
+      port: {{ include "nearwire.fleetPort" . }}
