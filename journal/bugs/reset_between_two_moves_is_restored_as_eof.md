@@ -1,7 +1,5 @@
 # A reset between two moves is restored as an end of file
 
-This bug is open.
-
 **Found by.** A model, as an independent tester.
 
 **How it shows.** CRIU moves an idle client. Its server aborts, and CRIU moves the client again. A socket that is shared or shut down then reads a clean end of file, as it would without Nearwire.
@@ -11,6 +9,6 @@ This bug is open.
 **Attempt.** [We built](../alternatives/remaining-faults/README.md) a bit by which such a process tells the agent that it can still be roused. The script passed in its one run.
 It is not in the product, because no other test has run with it. By reading, a process that is stopped or cannot be roused would then count as tied to its agent, which holds up a checkpoint that works today.
 
-**What is left to try.** That cure, with such processes left out of those that the agent waits for and reports.
+**Fix.** The guest's note is gone. [The agent flags the socket itself](../resets-through-a-dump.md), and only if a read would give an error.
 
-**Test.** `tests/bugs/migration/reset_between_two_moves_is_restored_as_eof.py` is expected to fail.
+**Test.** `tests/bugs/migration/reset_between_two_moves_is_restored_as_eof.py`

@@ -142,7 +142,12 @@ long shut_down_with_edge(Socket& socket, const Call& call) {
 
 long judge_direct_end(Socket& socket, const Call& call) {
   learn_of_taken_error(socket);
-  return socket.has(Fact::kHadEarlyCall) ? judge_early_read(socket, call) : take_held_error(socket);
+  // A read of no bytes gives 0 too.
+  const bool has_lost = has_unread_reset(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
+  const long lost = has_lost ? take_unread_reset(socket.descriptor) : 0;
+  const long held =
+      socket.has(Fact::kHadEarlyCall) ? judge_early_read(socket, call) : take_held_error(socket);
+  return held != 0 ? held : lost;
 }
 
 long epoll_control(const Call& call) {
@@ -524,12 +529,11 @@ long after_direct_transfer(const Call& call, long result) {
 
 long after_direct_end(const Call& call) {
   const Socket* socket = socket_at(call.arg[0]);
+  if (socket == nullptr || front::this_thread().note.has_lost_number == 1) return 0;
   // In this order, since a step holds its error before it ends.
-  if (socket == nullptr ||
-      !(socket->taking_steps.load() != 0 || socket->error.load() != 0 || socket->has(Fact::kHadEarlyCall) ||
-        socket->holders.may_be_shared() || may_have_been_dumped.load()))
+  if (socket->taking_steps.load() == 0 && socket->error.load() == 0 && !socket->has(Fact::kHadEarlyCall) &&
+      !socket->holders.may_be_shared() && !has_unread_reset(static_cast<int>(call.arg[0])))
     return 0;
-  if (front::this_thread().note.has_lost_number == 1) return 0;
   const long result = on_socket<judge_direct_end>(call);
   return result == kPass ? 0 : result;
 }

@@ -189,6 +189,7 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   if (fs::create_directories(images)) fs::permissions(images, fs::perms::owner_all);
   if (runs_on) base::replace_file(images / kRunsOn, "");
   vm["for_dump"] = true;
+  vm["runs_on"] = runs_on;
   if (!is_enrolled) vm["root"] = state.at("pid");
   bool is_heard = false;
   attempt(call, [&] {

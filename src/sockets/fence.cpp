@@ -1,5 +1,7 @@
 #include "sockets/fence.hpp"
 
+#include <random>
+
 #include "sockets/nftables.hpp"
 
 namespace nearwire::sockets {
@@ -24,6 +26,17 @@ void Fence::lift() {
   transaction.select(table_);
   transaction.table(NFT_MSG_NEWTABLE);  // in case there is none
   transaction.table(NFT_MSG_DELTABLE);
+  transaction.commit(netlink_);
+}
+
+DumpFence::DumpFence() : netlink_(NETLINK_NETFILTER) {
+  // An earlier one may not have gone yet.
+  const std::string table = "nearwire-dump-fence-" + std::to_string(std::random_device()());
+  Transaction transaction(NFPROTO_INET);
+  transaction.select(table);
+  transaction.table(NFT_MSG_NEWTABLE, NFT_TABLE_F_OWNER);
+  transaction.chain(kInput);
+  transaction.rule(kInput, Rule().reset_from_outside().drop());
   transaction.commit(netlink_);
 }
 

@@ -25,4 +25,14 @@ class Fence {
   std::string table_;
 };
 
+// Drops the resets that reach the constructing thread's namespace from outside, for as long as the object and
+// its process last. Destruction may wait some milliseconds for the kernel.
+class DumpFence {
+ public:
+  DumpFence();
+
+ private:
+  Netlink netlink_;
+};
+
 }  // namespace nearwire::sockets

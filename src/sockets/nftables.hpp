@@ -51,11 +51,27 @@ class Rule {
 
   // Matches a segment whose only flag is RST.
   Rule& bare_reset_from(const Address& address) {
-    constexpr uint32_t kFlagsOffset = 13;
-    constexpr uint8_t kReset = 4;
     has(NFT_META_NFPROTO, address.is_v4() ? NFPROTO_IPV4 : NFPROTO_IPV6).has(NFT_META_L4PROTO, IPPROTO_TCP);
     holds(NFT_PAYLOAD_TRANSPORT_HEADER, kFlagsOffset, &kReset, sizeof kReset);
     return holds(NFT_PAYLOAD_NETWORK_HEADER, offset_of_source(address), address.raw(), address.raw_size());
+  }
+
+  // Matches a segment with RST that has come from outside the namespace.
+  Rule& reset_from_outside() {
+    constexpr uint32_t kLoopback = 1;
+    constexpr uint8_t kNone = 0;
+    nftnl_expr* link = add("meta");
+    nftnl_expr_set_u32(link, NFTNL_EXPR_META_KEY, NFT_META_IIF);
+    nftnl_expr_set_u32(link, NFTNL_EXPR_META_DREG, NFT_REG_1);
+    compare(NFT_CMP_NEQ, &kLoopback, sizeof kLoopback).has(NFT_META_L4PROTO, IPPROTO_TCP);
+    load(NFT_PAYLOAD_TRANSPORT_HEADER, kFlagsOffset, sizeof kReset);
+    nftnl_expr* mask = add("bitwise");
+    nftnl_expr_set_u32(mask, NFTNL_EXPR_BITWISE_SREG, NFT_REG_1);
+    nftnl_expr_set_u32(mask, NFTNL_EXPR_BITWISE_DREG, NFT_REG_1);
+    nftnl_expr_set_u32(mask, NFTNL_EXPR_BITWISE_LEN, sizeof kReset);
+    nftnl_expr_set(mask, NFTNL_EXPR_BITWISE_MASK, &kReset, sizeof kReset);
+    nftnl_expr_set(mask, NFTNL_EXPR_BITWISE_XOR, &kNone, sizeof kNone);
+    return compare(NFT_CMP_EQ, &kReset, sizeof kReset);
   }
 
   Rule& before(std::optional<std::chrono::system_clock::time_point> lapse) {
@@ -86,6 +102,9 @@ class Rule {
   }
 
  private:
+  static constexpr uint32_t kFlagsOffset = 13;
+  static constexpr uint8_t kReset = 4;
+
   nftnl_expr* add(const char* kind) {
     nftnl_expr* expression = nftnl_expr_alloc(kind);
     nftnl_rule_add_expr(rule_.get(), expression);
@@ -102,12 +121,16 @@ class Rule {
   }
 
   Rule& holds(nft_payload_bases header, uint32_t offset, const void* value, uint32_t size) {
+    return load(header, offset, size).compare(NFT_CMP_EQ, value, size);
+  }
+
+  Rule& load(nft_payload_bases header, uint32_t offset, uint32_t size) {
     nftnl_expr* load = add("payload");
     nftnl_expr_set_u32(load, NFTNL_EXPR_PAYLOAD_BASE, header);
     nftnl_expr_set_u32(load, NFTNL_EXPR_PAYLOAD_OFFSET, offset);
     nftnl_expr_set_u32(load, NFTNL_EXPR_PAYLOAD_LEN, size);
     nftnl_expr_set_u32(load, NFTNL_EXPR_PAYLOAD_DREG, NFT_REG_1);
-    return compare(NFT_CMP_EQ, value, size);
+    return *this;
   }
 
   Rule& compare(nft_cmp_ops comparison, const void* value, uint32_t size) {

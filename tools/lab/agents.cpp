@@ -118,6 +118,12 @@ control::Checkpoint Agent::depart_for_dump(Vm vm, Host to, const std::filesystem
   return saved;
 }
 
+void Agent::lift_fence(Vm vm) const {
+  tell([&](const control::Client& agent) {
+    agent.call("fence", {{"netns", lab_.netns(vm.name())}, {"on", false}});
+  });
+}
+
 void Agent::arrive(Vm vm, uint64_t incarnation) const {
   tell([&](const control::Client& agent) { agent.arrive(spec_of(lab_, vm, incarnation)); });
 }

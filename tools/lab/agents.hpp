@@ -28,6 +28,7 @@ class Agent {
   void depart(Vm vm, Host to) const;
   [[nodiscard]] control::Checkpoint depart_for_dump(Vm vm, Host to,
                                                     const std::filesystem::path& images) const;
+  void lift_fence(Vm vm) const;  // after that dump, since the VM keeps its namespace
   void arrive(Vm vm, uint64_t incarnation) const;
   // After `depart`: it now runs elsewhere.
   void remove(Vm vm) const;

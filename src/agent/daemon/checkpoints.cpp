@@ -55,6 +55,13 @@ std::shared_ptr<Fence> fence_in(const std::string& netns, const char* table) {
   return std::make_shared<Fence>(table);
 }
 
+void raise(std::optional<sockets::DumpFence>& fence, const Netns& netns, const std::string& path) try {
+  const base::NetnsVisit visit(netns.descriptor.get());
+  fence.emplace();
+} catch (const std::exception& error) {
+  log::warning("fence_not_changed", {{"netns", path}, {"error", error.what()}});
+}
+
 void after(asio::io_context& loop, Clock::duration time, std::function<void()> act) {
   const auto timer = std::make_shared<asio::steady_timer>(loop, time);
   timer->async_wait([timer, act = std::move(act)](std::error_code) { act(); });
@@ -78,7 +85,7 @@ Checkpoints::Checkpoints(asio::io_context& loop, Registry& registry, fleet::Cras
   asio::post(loop, [this] {
     look_after_loose_ends();
     for (const auto& [name, vm] : registry_.members()) {
-      if (vm->netns && !is_awaited(*vm)) begin_watch_for_dump(*vm);
+      if (vm->netns && life::has_departed(vm->state)) begin_watch_for_dump(*vm);
     }
   });
   if (state_folder != control::kMachineStateFolder) return;
@@ -237,9 +244,15 @@ bool Checkpoints::is_awaited(const Vm& vm) const {
   return std::ranges::count(crashes_.awaited(), vm.run, &fleet::AddressRecord::incarnation) != 0;
 }
 
-void Checkpoints::begin_watch_for_dump(const Vm& vm) {
-  if (vm.spec.pid != 0 && life::has_departed(vm.state) && watched_.emplace(vm.id, vm.admission).second)
-    watch_for_dump(vm.id, vm.admission, false);
+Checkpoints::Watch& Checkpoints::begin_watch_for_dump(const Vm& vm) {
+  const auto [watch, is_new] = watched_.try_emplace({vm.id, vm.admission}, Watch{vm.netns_cookie});
+  if (is_new)
+    asio::post(loop_, [this, id = vm.id, admission = vm.admission] { watch_for_dump(id, admission); });
+  return watch->second;
+}
+
+void Checkpoints::lift_dump_fence(Watch& watch) {
+  if (watch.fence) errands_.add([slow_to_close = std::move(watch.fence)] {});
 }
 
 void Checkpoints::detach(const Vm& vm, const Respond& respond) {
@@ -256,21 +269,28 @@ void Checkpoints::detach(const Vm& vm, const Respond& respond) {
 
 // A dump ends the VM's process just as a crash does. Only its tracer tells the two apart, for a caller that
 // has not said which it is.
-void Checkpoints::watch_for_dump(VmId id, uint64_t admission, bool was_traced) {
+void Checkpoints::watch_for_dump(VmId id, uint64_t admission) {
   // No dump is as short as 4 ms. But many departures at once share one look a millisecond.
   const auto pause = std::chrono::milliseconds(std::max<size_t>(4, watched_.size()));
+  Watch& watch = watched_.at({id, admission});
   const Vm* const vm = registry_.find(id);
   const bool is_away = vm != nullptr && vm->admission == admission && life::has_departed(vm->state);
   const Process process(is_away ? vm->spec.pid : 0);
   const pid_t tracer = process.tracer();
   // One that is ending has no memory.
-  if (!is_away || std::strtoul(process.read("statm").c_str(), nullptr, 10) == 0)
+  const bool has_process = std::strtoul(process.read("statm").c_str(), nullptr, 10) != 0;
+  if (!is_away || !(has_process || (vm->spec.pid == 0 && watch.fence))) {
+    lift_dump_fence(watch);
     return void(watched_.erase({id, admission}));
-  // A time that the caller has given stands.
-  const bool is_traced =
-      tracer != 0 && Process(tracer).read("comm") == "criu\n" && (was_traced || !is_awaited(*vm));
-  if (is_traced != was_traced) registry_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
-  after(loop_, pause, [=, this] { watch_for_dump(id, admission, is_traced); });
+  }
+  const bool is_traced = tracer != 0 && Process(tracer).read("comm") == "criu\n";
+  if (std::exchange(watch.is_traced, is_traced) != is_traced) {
+    // A time that the caller has given stands.
+    if (is_traced) watch.has_callers_time |= is_awaited(*vm);
+    if (!watch.has_callers_time) registry_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
+    if (is_traced) errands_.add([netns = vm->netns] { flag_late_resets(*netns); });
+  }
+  after(loop_, pause, [=, this] { watch_for_dump(id, admission); });
 }
 
 void Checkpoints::checkpoint(const Vm& vm, const json& request, const Respond& respond) {
@@ -278,8 +298,16 @@ void Checkpoints::checkpoint(const Vm& vm, const json& request, const Respond& r
   if (!seconds.is_number_unsigned() || seconds > control::kLongestMove.count())
     base::fail("a move may take up to {} seconds", control::kLongestMove.count());
   registry_.await_restore(vm.spec.name, std::chrono::seconds(seconds.get<int64_t>()));
+  Watch& watch = begin_watch_for_dump(vm);
+  watch.has_callers_time = true;
+  // A fence only begins the move's blackout early. Programs that stay would lose resets by it.
+  const bool is_fenced = !watch.fence && !request.value("runs_on", false) && !request.contains("root") &&
+                         std::ranges::count_if(vm.enrolments, &control::Enrolment::runs_programs) <= 1;
+  if (is_fenced) watch.fence = std::make_shared<std::optional<sockets::DumpFence>>();
   errands_.add(
-      [netns = vm.netns, spec = vm.spec, root = request.value("root", 0)]() -> json {
+      [netns = vm.netns, spec = vm.spec, root = request.value("root", 0),
+       fence = is_fenced ? watch.fence : nullptr]() mutable -> json {
+        if (fence) raise(*std::exchange(fence, nullptr), *netns, spec.netns);
         control::Checkpoint made = pack(*netns, root, kDetachingForDump);
         made.incarnation = spec.incarnation;
         made.addresses = spec.addresses;
@@ -305,6 +333,9 @@ void Checkpoints::fence(const json& request, const Respond& respond) {
     });
   } else {
     lift_fences(netns, cookie);
+    for (auto& [vm, watch] : watched_) {
+      if (watch.netns_cookie == cookie) lift_dump_fence(watch);
+    }
   }
   respond([] { return json::object(); });
 }

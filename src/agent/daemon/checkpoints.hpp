@@ -3,7 +3,8 @@
 //   detach      after `depart`: has its processes let go of their channels
 //   checkpoint  the same, and tells the fleet for how long it may be gone. Answers with a
 //   control::Checkpoint.
-//               With 0 `seconds`, the end of its process is still a crash
+//               With 0 `seconds`, the end of its process is still a crash. Unless the VM `runs_on`, no reset
+//               reaches it until it has arrived
 //   fence       raises or lifts a sockets::Fence in the namespace that it is restored in
 //
 // A runtime may be killed, or find the agent away when it has finished. So a departure `for_dump` and a fence
@@ -45,6 +46,14 @@ class Checkpoints {
   void note_registration(const control::VmSpec& vm, const nlohmann::json& request);
 
  private:
+  // Of a departed VM, for a dump.
+  struct Watch {
+    uint64_t netns_cookie;
+    bool has_callers_time = false;
+    bool is_traced = false;
+    std::shared_ptr<std::optional<sockets::DumpFence>> fence{};  // which an errand raises
+  };
+
   [[nodiscard]] const Vm& departed(const std::string& name) const;
   void detach(const Vm& vm, const Respond& respond);
   void checkpoint(const Vm& vm, const nlohmann::json& request, const Respond& respond);
@@ -56,10 +65,11 @@ class Checkpoints {
   void tie_up_loose_ends();
   void look_after_loose_ends();
   void lift_fences(const std::string& netns, uint64_t netns_cookie);
-  void begin_watch_for_dump(const Vm& vm);
+  Watch& begin_watch_for_dump(const Vm& vm);
+  void lift_dump_fence(Watch& watch);
   void fence(const nlohmann::json& request, const Respond& respond);
   void change_fence(const std::string& netns, const char* table, std::function<void(sockets::Fence&)> change);
-  void watch_for_dump(VmId id, uint64_t admission, bool was_traced);
+  void watch_for_dump(VmId id, uint64_t admission);
 
   void await_mounts();
   void look_for_namespaces();
@@ -81,7 +91,7 @@ class Checkpoints {
   asio::posix::stream_descriptor mounts_;
   std::set<std::string> namespaces_;  // that were mounted at the last look
   std::set<std::string> fenced_early_;
-  std::set<std::pair<VmId, uint64_t>> watched_;  // for a dump, each with its admission
+  std::map<std::pair<VmId, uint64_t>, Watch> watched_;  // each with its admission
 };
 
 }  // namespace nearwire::agent

@@ -6,6 +6,7 @@
 
 #include "agent/local/restored.hpp"
 #include "agent/local/rousing.hpp"
+#include "agent/local/unread_resets.hpp"
 #include "agent/processes/residents.hpp"
 #include "base/netns.hpp"
 #include "sockets/diag.hpp"
@@ -109,7 +110,14 @@ bool holds_lock_on_file(pid_t pid) {
 }  // namespace
 
 std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience) {
-  return detach_processes(processes_lately_in(netns), Rousing::kUnnoticed, patience);
+  const std::set<pid_t> processes = processes_lately_in(netns);
+  std::vector<int> still_tied = detach_processes(processes, Rousing::kUnnoticed, patience);
+  flag_unread_resets(processes);
+  return still_tied;
+}
+
+void flag_late_resets(const Netns& netns) {
+  flag_unread_resets(processes_lately_in(netns));
 }
 
 control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience) {
@@ -118,6 +126,7 @@ control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::millisecon
   made.still_tied = detach_processes(processes, Rousing::kAnySleeper, patience);
   made.has_own_locks = std::ranges::any_of(processes, holds_lock_on_file);
   made.connections = connections_in(netns);
+  flag_unread_resets(processes);
   return made;
 }
 

@@ -6,10 +6,13 @@
 
 namespace nearwire::agent {
 
-// Has its processes let go of their channels. Returns those that have not.
+// Has its processes let go of their channels, and flags their unread resets. Returns those that have not let
+// go.
 std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience);
 // The same, and reads all that the kernel has for a Checkpoint. Unless `root` is 0, only that process and
 // its descendants are to be dumped.
 control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience);
+// For the resets that have come since.
+void flag_late_resets(const Netns& netns);
 
 }  // namespace nearwire::agent

@@ -138,7 +138,8 @@ Outcome submit_in_child(int descriptor, const Request& request, HandBackPatience
 
 // A process that has never met an agent does not wait for one.
 int error_to_hand_back(const Socket& socket) {
-  return socket.offering.cookie != 0 || socket.holders.failed_cookie != 0 ? held_error(socket) : 0;
+  const int error = held_error(socket);
+  return error != 0 && (socket.offering.cookie != 0 || has_unread_reset(socket.descriptor)) ? error : 0;
 }
 
 // Both of the socket's turns, and its turn among processes.
@@ -255,7 +256,6 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience, Need need) {
   if (request.count == 0 && request.error == 0) return Rebuilding::kDone;
   // With no marks, nothing would keep the relatives' calls out of it.
   if (request.count > 0 && saved->is_shared_by_memory()) return Rebuilding::kUntouched;
-  const bool gives_lost_reset = request.error != 0 && was_reset_before_dump(socket);
   remove_process_marks(socket.descriptor, wire::kIntactMark);  // see `cover_write_under_way`
   if (need == Need::kLastResort) set_process_mark(socket.descriptor, wire::kLastResortMark);
   const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
@@ -263,8 +263,6 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience, Need need) {
   if (need == Need::kLastResort) remove_process_marks(socket.descriptor, wire::kLastResortMark);
   if (outcome == Rebuilding::kUntouched) return outcome;
   count_move();
-  // Nobody has read it yet, and the next dump would lose it again.
-  if (gives_lost_reset && outcome == Rebuilding::kDone) drop_held_error(socket);
   forget_what_kernel_lacked(socket);
   patience.renew();
   return outcome;

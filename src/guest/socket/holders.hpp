@@ -93,8 +93,6 @@ class Holders {
 
   // Not 0 while it is shown to a child (idle_child.hpp). Both then give the backstop this as its guard.
   uint64_t spells_token;
-  // SO_COOKIE when the process let go of its agent, if an unread error had closed the socket by then.
-  uint64_t failed_cookie;
 
  private:
   [[nodiscard]] Census count_others(int descriptor) const;

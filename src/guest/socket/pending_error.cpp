@@ -7,6 +7,7 @@
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/sys/marks.hpp"
+#include "protocol/wire/unread_reset.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -39,17 +40,17 @@ int taken_error(const Socket& socket) {
 
 }  // namespace
 
-// CRIU gives a socket a new cookie and new counters, so one that has sent bytes was open after its restore.
-// Only an error closes one that has not shut down.
-bool was_reset_before_dump(const Socket& socket) {
-  tcp_info info{};
-  if (!may_have_been_dumped.load() || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
-      static_cast<TcpState>(info.tcpi_state) != TcpState::kClosed || info.tcpi_bytes_sent != 0)
-    return false;
-  const uint64_t cookie = cookie_of(socket.descriptor);
-  if (socket.holders.failed_cookie != 0) return cookie != socket.holders.failed_cookie;
-  return !socket.holders.may_be_shared() && !socket.has(Fact::kShutForWriting) &&
-         cookie != socket.holders.cookie();
+bool has_unread_reset(int descriptor) {
+  int is_set = 0;
+  return process_barrier() != wire::Reason::kSeccomp &&
+         get_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, is_set) && is_set != 0 &&
+         tcp_state(descriptor) == TcpState::kClosed;
+}
+
+long take_unread_reset(int descriptor) {
+  if (!has_unread_reset(descriptor)) return 0;
+  set_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, 0);
+  return -ECONNRESET;
 }
 
 bool uses_error_queue(int descriptor) {
@@ -72,11 +73,6 @@ bool fin_hides_errors(int descriptor) {
   socklen_t size = offsetof(decltype(probe), unread_with_fin) + sizeof probe.unread_with_fin;
   const long result = sys(SYS_getsockopt, descriptor, IPPROTO_TCP, kZeroCopyReceive, &probe, &size);
   return result != 0 || probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
-}
-
-void note_error_before_dump(Socket& socket) {
-  if (tcp_state(socket.descriptor) == TcpState::kClosed && (poll_now(socket.descriptor, 0) & POLLERR) != 0)
-    socket.holders.failed_cookie = cookie_of(socket.descriptor);
 }
 
 void hold_error(Socket& socket, int error) {
@@ -119,11 +115,10 @@ long past_stand_in_error(const Socket& socket, long result) {
   return error != 0 ? -error : result;
 }
 
-// A socket that has never connected is closed too, but its reads are not shut. One with an error of the
-// kernel's has lost none.
+// With an error of the kernel's it has lost none.
 void learn_of_reset_before_dump(Socket& socket) {
-  if (!socket.has(Fact::kHasFailed) && socket.error.load() == 0 && was_reset_before_dump(socket) &&
-      (poll_now(socket.descriptor, POLLRDHUP) & (POLLRDHUP | POLLERR)) == POLLRDHUP)
+  if (!socket.has(Fact::kHasFailed) && socket.error.load() == 0 && has_unread_reset(socket.descriptor) &&
+      (poll_now(socket.descriptor, 0) & POLLERR) == 0)
     hold_error(socket, ECONNRESET);
 }
 
@@ -139,7 +134,6 @@ void learn_of_taken_error(Socket& socket) {
   while (socket.taking_steps.load() != 0 && tcp_state(socket.descriptor) == TcpState::kClosed)
     nap(50 * kMicrosecond);
   if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
-  if (was_reset_before_dump(socket)) return hold_error(socket, ECONNRESET);
   if (!socket.holders.may_be_shared()) return;
   const auto mark = find_mark(socket.descriptor, wire::mark_fields(wire::kTakingMark, wire::kTakenMark));
   if (!mark || mark->length != 1 || tcp_state(socket.descriptor) != TcpState::kClosed) return;
@@ -175,11 +169,6 @@ long take_held_error(Socket& socket) {
   socket.note(Fact::kHasFailed);
   post_news(socket, SocketNews::kUnsettled);
   return is_first_to_tell(socket) ? -error : 0;
-}
-
-void drop_held_error(Socket& socket) {
-  socket.error.store(0);
-  post_news(socket, SocketNews::kUnsettled);
 }
 
 bool was_error_told(const Socket& socket) {

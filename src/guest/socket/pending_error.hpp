@@ -3,18 +3,14 @@
 // of it has a copy, and the first to report it leaves a kToldMark. None of this needs a lock.
 #pragma once
 
-#include "protocol/channel/atomic.hpp"
-
 namespace nearwire::guest {
 
 struct Socket;
 
-// The process has once let go of its agent and its channels, as it must before a dump.
-[[gnu::visibility("hidden")]] inline constinit channel::Atomic<bool> may_have_been_dumped;
-
-// For each socket at that time, since CRIU saves no error. With process_lock.
-void note_error_before_dump(Socket& socket);
-bool was_reset_before_dump(const Socket& socket);
+// A reset that a dump may have lost (protocol/wire/unread_reset.hpp).
+bool has_unread_reset(int descriptor);
+// Returns -ECONNRESET once for it, and otherwise 0.
+long take_unread_reset(int descriptor);
 
 // Its messages give POLLERR too, which then proves no error.
 bool uses_error_queue(int descriptor);
@@ -38,15 +34,13 @@ long past_stand_in_error(const Socket& socket, long result);
 void learn_of_reset_before_dump(Socket& socket);
 // Once the socket has changed hands, so that the next holder gets an error that a relative has taken.
 void learn_of_relatives_error(Socket& socket);
-// When the kernel has answered a read with 0, as it does once the error has been taken or lost in a dump. It
-// may wait for another thread's step, so no lock or turn may be held.
+// When the kernel has answered a read with 0, as it does once the error has been taken. It may wait for
+// another thread's step, so no lock or turn may be held.
 void learn_of_taken_error(Socket& socket);
 // 0 if there is none.
 int held_error(const Socket& socket);
 // Returns that error, negated, or 0.
 long take_held_error(Socket& socket);
-// Unlike that, this does not count it as told, so it can be learnt of again.
-void drop_held_error(Socket& socket);
 // Whether a holder of a shared socket has reported one.
 bool was_error_told(const Socket& socket);
 

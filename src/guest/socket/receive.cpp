@@ -448,7 +448,7 @@ class Reception {
 
   // A receive of no bytes takes an error from an empty socket.
   long with_held_error(long result, bool ended) {
-    if (ended && result == 0) learn_of_taken_error(socket_);
+    if (ended && result == 0) learn_of_taken_error(socket_), result = take_unread_reset(descriptor());
     const bool takes_error =
         socket_.error.load() != 0 && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
     const long held = takes_error ? take_held_error(socket_) : 0;

@@ -73,7 +73,10 @@ TurnsIfFree::~TurnsIfFree() {
 
 long as_reported(Socket& socket, long result) {
   result = past_stand_in_error(socket, result);
-  if (result != -ECONNABORTED && result != -ECONNRESET && result != -ETIMEDOUT) return result;
+  const bool has_failed = result == -ECONNABORTED || result == -ECONNRESET || result == -ETIMEDOUT;
+  if (has_failed || result == -ECONNREFUSED || result == -EHOSTUNREACH || result == -ENETUNREACH)
+    take_unread_reset(socket.descriptor);
+  if (!has_failed) return result;
   socket.note(Fact::kHasFailed);
   return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;
 }

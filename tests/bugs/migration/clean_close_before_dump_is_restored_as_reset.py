@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a move by CRIU, a program reads `ECONNRESET` in place of the end of the file, if it had written to a peer that had closed cleanly.
-# Harm: results
-# Rank: 40
-# Why: The kernel does not surely show whether a FIN came before the error.
+# Status: fixed
 # Needs: debian-kernel
 """A server sends its whole answer and closes cleanly. The client writes once more, which draws a reset, and CRIU then moves it. It must
 read the answer and the end of the file, as it does with no move, and on plain TCP with one. It reads ECONNRESET.

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a move by CRIU, a connection that had ended cleanly both ways reads `ECONNRESET`, if it had an uncollected zero-copy completion or timestamp.
-# Harm: results
-# Rank: 80
-# Why: The kernel does not surely show whether a FIN came before the error.
+# Status: fixed
 # Needs: debian-kernel
 """CRIU moves a client with two connections that it has shut down. Each has a zero-copy completion that it has yet to collect.
 The server has closed one cleanly and reset the other, and the client must read just that after the move.

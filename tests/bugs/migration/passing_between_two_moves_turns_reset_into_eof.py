@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A connection is reset, and CRIU moves its program. The program passes the socket with `SCM_RIGHTS` and closes its own copy. After a second move the receiver reads a clean end of file.
-# Harm: bytes
-# Rank: 63
+# Status: fixed
 # Needs: debian-kernel
 """A server aborts its answer, and CRIU moves the client. The client passes the socket to a worker and closes its own copy.
 CRIU moves both again. The worker must read the half answer and ECONNRESET, and reads a clean end of file.

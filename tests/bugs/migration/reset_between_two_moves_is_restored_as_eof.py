@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: CRIU moves a program twice, and it makes no socket call in between. A reset that came meanwhile reads as a clean end of file, if the socket is shared or shut down.
-# Harm: bytes
-# Rank: 62
-# Why: CRIU loses the error, and the agent rouses only processes that have a session.
+# Status: fixed
 # Needs: debian-kernel
 """CRIU moves a client with two connections, which is idle afterwards. One connection is older than a command that it has run, and it
 has shut the other down. The server aborts both in the middle of its answers. Some seconds later CRIU moves the client again, and it

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A program writes to a socket whose peer has closed cleanly, and CRIU then moves it. The socket's next holder reads every byte, and then `ECONNRESET` in place of the end of file.
-# Harm: reset
-# Rank: 62
-# Why: CRIU loses a pending error, and only taking one tells which it is.
+# Status: fixed
 # Needs: debian-kernel
 """A client runs some command. Its server then sends a whole answer and closes cleanly, and the client writes once more, which
 draws a reset. After a move by CRIU it gives the connection to `cat`, which must read the answer and the end of the file.

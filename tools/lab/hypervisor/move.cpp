@@ -56,6 +56,7 @@ void Move::begin(Host to) {
   if (options_.criu) {
     frozen_at_ = Clock::now();
     report_.copy_ms = timed([&] { dump_and_restore(lab_, vm_, from, to); });
+    succeeds([&] { Agent(lab_, from, 1s).lift_fence(vm_); });  // one that is away has none
   } else {
     seal_and_part(from, to);
   }

@@ -1,0 +1,86 @@
+#include "agent/local/unread_resets.hpp"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstddef>
+
+#include "agent/processes/process.hpp"
+#include "protocol/wire/unread_reset.hpp"
+#include "sockets/diag.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+void set_option(int socket, int option, int value) {
+  setsockopt(socket, SOL_SOCKET, option, &value, sizeof value);
+}
+
+bool has_error(int socket) {
+  pollfd entry{socket, 0, 0};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLERR) != 0;
+}
+
+bool is_closed(int socket) {
+  sockets::State state{};
+  socklen_t size = sizeof state;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &size) == 0 && state == sockets::State::kClosed;
+}
+
+// A zero-copy receive of no bytes shows a FIN in one of two ways. With nothing unread, or a page or more, it
+// fails with EIO. Otherwise its count of unread bytes includes the FIN, which FIONREAD leaves out. A holder
+// that reads meanwhile can hide the FIN, but cannot feign one.
+bool shows_fin(int socket) {
+  void* const page = mmap(nullptr, getpagesize(), PROT_READ, MAP_SHARED, socket, 0);
+  int unread = 0;
+  ioctl(socket, FIONREAD, &unread);
+  tcp_zerocopy_receive probe{};
+  probe.address = reinterpret_cast<uintptr_t>(page);
+  socklen_t size = offsetof(tcp_zerocopy_receive, err);  // a longer one would take the error
+  const bool shows = getsockopt(socket, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE, &probe, &size) == 0
+                         ? probe.inq > static_cast<uint32_t>(unread)
+                         : errno == EIO;
+  if (page != MAP_FAILED) munmap(page, getpagesize());
+  return shows;
+}
+
+// FIONREAD also stops at an urgent byte, unless that is read in line.
+bool has_fin(int socket) {
+  if (!shows_fin(socket)) return false;
+  if (socket_option<int>(socket, SO_OOBINLINE) != 0) return true;
+  set_option(socket, SO_OOBINLINE, 1);
+  const bool shows = shows_fin(socket);
+  set_option(socket, SO_OOBINLINE, 0);
+  return shows;
+}
+
+// No read reports an error that has come after a FIN.
+void flag_if_reset(int socket) {
+  if (!has_error(socket) || !is_closed(socket) || has_fin(socket)) return;
+  set_option(socket, wire::kUnreadResetOption, 1);
+  if (!has_error(socket)) set_option(socket, wire::kUnreadResetOption, 0);  // a holder has just taken it
+}
+
+}  // namespace
+
+void flag_unread_resets(const std::set<pid_t>& processes) {
+  std::set<std::string> seen;
+  for (const pid_t pid : processes) {
+    const Process process(pid);
+    const Lender lender(process);
+    process.each_descriptor([&](int descriptor, std::string_view link) {
+      if (!link.starts_with("socket:") || seen.contains(std::string(link))) return;
+      const base::Descriptor socket = lender.borrow(descriptor);
+      const int protocol = socket_option<int>(socket.get(), SO_PROTOCOL);
+      if (protocol == IPPROTO_TCP) flag_if_reset(socket.get());
+      if (protocol >= 0) seen.emplace(link);
+    });
+  }
+}
+
+}  // namespace nearwire::agent

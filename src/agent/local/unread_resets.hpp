@@ -1,0 +1,13 @@
+// The agent's half of protocol/wire/unread_reset.hpp.
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+
+namespace nearwire::agent {
+
+// Looks at every socket of these processes, and takes no error and no byte. It may stall.
+void flag_unread_resets(const std::set<pid_t>& processes);
+
+}  // namespace nearwire::agent

@@ -1,0 +1,63 @@
+"""A client in VM b with connections that its server has ended in each way, and one more that the server aborts on request."""
+
+import os
+import subprocess
+
+from rig.two_vms import PYTHON, A, Host, line, tell, verdict, within
+
+# What the client must read on each: a count of bytes, and then two more results.
+ENDS = {
+    "abort": "4 ECONNRESET EOF",
+    "long-abort": "9000 ECONNRESET EOF",
+    "abort-that-was-read": "0 EOF EOF",
+    "close": "4 EOF EOF",
+    "long-close": "9000 EOF EOF",
+    "late-abort": "4 ECONNRESET EOF",
+}
+SERVER = """import socket, struct, sys
+door = socket.create_server(("", 7000)); print("up")
+for name in sys.argv[1:]:
+    c = door.accept()[0]; c.sendall(bytes(9000 if "long" in name else 4)); c.recv(1)
+    if "close" in name: c.shutdown(socket.SHUT_WR), c.recv(1)
+    if "late" in name: input()
+    c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); c.close()
+print("aborted"); input()"""
+CLIENT = f"""import contextlib, errno, os, select, socket, sys, time
+os.chdir(sys.argv[1]); held = []
+def await_(c, event=0): events = select.poll(); events.register(c, event); events.poll()
+def state(c): return c.getsockopt(6, socket.TCP_INFO, 1)[0]
+def read(c):
+    try: return len(c.recv(99999)) or "EOF"
+    except OSError as error: return errno.errorcode[error.errno]
+def read_all(c):
+    count = 0
+    while isinstance(came := read(c), int): count += came
+    return f"{{count}} {{came}} {{read(c)}}"
+for name in sys.argv[2:]:
+    held.append(c := socket.create_connection(("{A}", 7000))); c.recv(9000 if "long" in name else 4, socket.MSG_PEEK | socket.MSG_WAITALL); c.send(b".")
+    if "close" in name: await_(c, select.POLLRDHUP), c.send(b".")
+    while "late" not in name and state(c) != 7: time.sleep(.01)
+    if "read" in name: read_all(c)
+os.mkdir("ended")
+while not os.path.exists("go"): time.sleep(.1)
+os.symlink(",".join(map(read_all, held)), "read")"""
+
+host = Host()
+folder = host.folder
+server = host.start("a", *PYTHON, SERVER, *ENDS, plain=True)
+assert line(server, 120) == "up"
+nothing = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.DEVNULL)
+client = host.start("b", *PYTHON, CLIENT, folder, *ENDS, start_new_session=True, cwd="/", **nothing)
+assert within(120, (folder / "ended").exists)
+
+
+def abort_the_last():
+    tell(server)
+    assert line(server) == "aborted"
+
+
+def conclude():
+    (folder / "go").touch()
+    came = within(60, (folder / "read").is_symlink) and dict(zip(ENDS, os.readlink(folder / "read").split(",")))
+    print(f"expected: {ENDS}\ncame:     {came}")
+    verdict(came == ENDS)
