@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "agent/fleet/check/returning_links.hpp"
 #include "agent/fleet/check/vm_check.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/jobs.hpp"
@@ -99,6 +100,14 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     }
     last_news_ = now;
     if (!std::exchange(has_fresh_news_, true)) changed_.notify_one();
+  }
+
+  void review_soon(const std::string& name) {
+    const std::lock_guard lock(mutex);
+    const auto found = vms.find(name);
+    if (found == vms.end()) return;
+    found->second->news.review = steady_now() + kQueryAfterArrival;
+    wake(found->second);
   }
 
   // Call it after adding to the VM's news.
@@ -270,6 +279,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
 
 Sweeper::Sweeper(Consult consult, Relay relay, Unplugged unplugged)
     : schedule_(std::make_shared<Schedule>(std::move(consult), std::move(relay), std::move(unplugged))),
+      links_(std::make_unique<ReturningLinks>(std::bind_front(&Schedule::review_soon, schedule_))),
       timer_(std::bind_front(&Schedule::run, schedule_)) {}
 
 Sweeper::~Sweeper() {
@@ -287,6 +297,7 @@ void Sweeper::add(const std::string& name, uint64_t tenant, int netns, const std
   const auto translator = std::make_shared<Translator>(netns);
   const Vm vm(
       new Member{tenant, VmCheck(schedule_->context, name, tenant, translator, keys), Census(translator)});
+  links_->add(name, netns);
   const std::lock_guard lock(schedule_->mutex);
   schedule_->add(name, vm);
 }
@@ -297,6 +308,7 @@ void Sweeper::add(const std::string& name, RemoteChecks::Vm vm) {
 }
 
 void Sweeper::remove(const std::string& name) {
+  links_->remove(name);
   const std::lock_guard lock(schedule_->mutex);
   schedule_->remove(name);
 }

@@ -79,6 +79,7 @@ class Sweeper {
   class Schedule;
 
   std::shared_ptr<Schedule> schedule_;
+  std::unique_ptr<class ReturningLinks> links_;
   std::jthread timer_;
 };
 
