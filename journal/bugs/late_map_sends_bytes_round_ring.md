@@ -32,6 +32,8 @@ A map with no program still could, and that is enough for the first case. Neithe
 
 Under [the backstop](../backstop.md), `pidfd_getfd` is refused, so only a BPF program can put such a socket in a map.
 
+**A late reset.** Bytes that a map sends during a run now [end the connection](../unannounced-bytes.md). In the first case the reader gets `ECONNRESET` and no wrong byte, where TCP gives "ab".
+
 **What is left to try.** We know of nothing. Bytes that have entered a ring pass every program of the map, so only a question before each write, at both ends, could be in time. An idle end asks none.
 
 **Test.** `tests/bugs/networks/late_map_sends_bytes_round_ring.py`, an expected failure.

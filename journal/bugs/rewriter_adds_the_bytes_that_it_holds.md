@@ -12,6 +12,8 @@ No check at either end can tell the two apart, so only TCP for every connection 
 The same can happen with unlike bytes where the ends compare nothing: the last bytes went by `sendfile`, were read with `MSG_TRUNC`, or moved before the connection had its slot.
 To wait there for a write that can be compared would keep a server of files on TCP. That is reasoned, and was not built.
 
+**A late reset.** The held bytes now [end the connection](../unannounced-bytes.md) if they come while the ring runs. After a spill, a seal or a close they still pass for the writer's.
+
 **What is left to try.** Only that wait, which could not cure the script's case.
 
 **Test.** `tests/bugs/networks/rewriter_adds_the_bytes_that_it_holds.py` is expected to fail.

@@ -30,6 +30,19 @@ def send_unless_reset(data):
         c.send(data)
     except ConnectionError:
         pass
+def unless_reset(call):
+    try:
+        call()
+    except OSError:
+        pass
+def read_to_end():
+    came = b""
+    try:
+        while more := c.recv(100):
+            came += more
+    except ConnectionResetError:
+        return came, "reset"
+    return came, "end"
 def through(command, **options):
     done = subprocess.run(command, stdin=c, capture_output=True, **options)
     return done.stdout if done.returncode == 0 else "failed"
@@ -193,18 +206,28 @@ def send_by_way_of_client(pair, foreign, data):
     "wait", ["0", "select.select([c], [], [])", "e = select.epoll(); e.register(c, 1); e.poll()"]
 )
 def test_a_reader_that_waits_on_its_ring_hears_of_a_third_sockets_bytes(pair, make_map, wait):
+    """It cannot know whether the ring has overtaken them, so the connection fails."""
     pair.connect_on_rings()
-    pair.server.tell(f"{wait}; c.recv(100)")
+    pair.server.tell(f"{wait}; read_to_end()")
     send_by_way_of_client(pair, make_map("forward"), b"injected")
-    assert pair.server.hear() == b"injected"
+    assert pair.server.hear() == (b"", "reset")
 
 
 def test_a_quiet_writer_looks_for_a_map_before_it_writes(pair, make_map):
     pair.connect_on_rings()
     send_by_way_of_client(pair, make_map("forward"), b"first, ")
     time.sleep(1.1)
-    pair.client("c.send(b'second')")
-    assert pair.server("read(13)") == b"first, second"
+    pair.client("send_unless_reset(b'second')")
+    assert pair.server("read_to_end()") == (b"first, ", "reset")
+
+
+@pytest.mark.parametrize("ending", ["c.close()", "c.shutdown(socket.SHUT_WR)"])
+def test_a_run_that_may_have_overtaken_a_maps_bytes_has_no_clean_end(pair, make_map, ending):
+    """The reader makes no call until the rings are sealed."""
+    pair.connect_on_rings()
+    send_by_way_of_client(pair, make_map("forward"), b"first, ")
+    pair.client(f"send_unless_reset(b'second'); unless_reset(lambda: {ending})")
+    assert pair.server("read_to_end()")[1] == "reset"
 
 
 def test_a_long_read_goes_on_from_the_ring_into_a_maps_queue(pair, make_map):

@@ -7,6 +7,7 @@
 #include "guest/socket/last_byte.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/rerouting.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -147,9 +148,10 @@ void drop_saved(Socket& socket) {
 }
 
 void drain(Socket& socket) {
-  const bool is_nonsense = socket.has(Fact::kRingIsNonsense);
   const bool is_empty = !has_unread_in_ring(socket);
   if (!socket.out.turn.take_or_leave_chore()) return;
+  if (has_map_sent_in_run(socket)) socket.note(Fact::kRingIsNonsense);
+  const bool is_nonsense = socket.has(Fact::kRingIsNonsense);
   is_nonsense ? release_options(socket) : match_options_to_ring(socket);
   if (socket.saved.load() != nullptr) remove_process_marks(socket.descriptor, wire::kIntactMark);
   end_turn(socket, socket.out.turn);
@@ -480,6 +482,7 @@ void close_socket(Socket& socket) {
   if (socket.is(State::kRing)) {
     stamp_end(socket);
     seal_rings(socket);
+    if (has_map_sent_in_run(socket)) reset_connection(socket, socket.descriptor);
     match_options_to_ring(socket);
     if (socket.holders.may_be_shared()) ask_for_reset_on_close(socket);
     tell_both_sides(socket);

@@ -163,6 +163,7 @@ class Reception {
   Next after_ring() {
     // Stale news must not disarm the ring. A quick writer would answer over TCP just then, and renew it.
     if (socket_.kernel_news.is_set() && counts_are_equal()) refresh_kernel_news();
+    if (!tcp_is_quiet() && !prove_end_of_run(socket_)) return Next::kEndForNonsense;
     if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_from_ring_to_kernel() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {

@@ -150,10 +150,24 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
 }
 
 bool prove_run(Socket& socket) {
-  if (socket.in.is_run_proved.load()) return true;
+  if (socket.in.is_run_proved.load() && !socket.kernel_news.is_set()) return true;
   if (has_unannounced_bytes(socket)) return socket.note(Fact::kRingIsNonsense), false;
   socket.in.is_run_proved.store(socket.in.tcp.known);
   return true;
+}
+
+bool prove_end_of_run(Socket& socket) {
+  if (socket.in.ring_bytes == 0 || !socket.in.is_run_proved.load() || !has_unannounced_bytes(socket))
+    return true;
+  return socket.note(Fact::kRingIsNonsense), false;
+}
+
+// Other holders add to the kernel's count too, but only after the seal. So this believes it only of a map.
+bool has_map_sent_in_run(const Socket& socket) {
+  const TcpCount& tcp = socket.out.tcp;
+  if (!tcp.is_confirmed || tcp.calls != 0 || !is_in_map(socket.descriptor)) return false;
+  const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
+  return queue && sequence_sent(*queue) != socket.flow.rerouting.sent_origin + tcp.bytes;
 }
 
 void look_after_write(Socket& socket) {

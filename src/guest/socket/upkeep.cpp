@@ -98,8 +98,10 @@ bool has_kernel_news(Socket& socket, uint64_t now) {
       !socket.kernel_news.is_set()) {
     return false;
   }
+  // Bytes that come during a run are a third party's (rerouting.hpp).
+  const uint32_t wanted = POLLRDHUP | (is_running(socket.in.ring.ring()) ? POLLIN : 0);
   const uint32_t events =
-      socket.kernel_news.was_silent_lately(rough_time_of(now)) ? 0 : poll_now(socket.descriptor, POLLRDHUP);
+      socket.kernel_news.was_silent_lately(rough_time_of(now)) ? 0 : poll_now(socket.descriptor, wanted);
   // See process/unseen_close.hpp.
   const bool has_other_file = cookie_of(socket.descriptor) != socket.identity.cookie;
   if (events == 0 && !has_other_file) return false;

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A BPF socket map that takes a socket which is already on rings is noticed only at that socket's next calls. Until then its ring bytes overtake those that the map sends by it, and a map that forwards what arrives gets nothing.
+# Fault: A BPF socket map takes a socket that is already on rings. If it sends bytes by that socket, the connection is reset, and a busy reader can first get ring bytes that have overtaken them. A map that forwards what arrives gets nothing until the socket's next call.
 # Harm: bytes
 # Rank: 78
 # Tries: 30

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A packet rewriter adds bytes to a stream, holds back as many later ones, and acknowledges those itself. A ring overtakes them if they are like the added ones, or were sent by `sendfile` or before the connection had rings.
+# Fault: A packet rewriter adds bytes to a stream, holds back as many later ones, and acknowledges those itself. A ring overtakes them if they are like the added ones, or were sent by `sendfile` or before the connection had rings. A reset follows only if they come while the ring is still in use.
 # Harm: bytes
 # Rank: 96
 # Why: With like bytes, both sockets and all that the programs have moved are as they would be with no rewriter.

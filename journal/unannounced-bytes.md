@@ -1,0 +1,31 @@
+# Bytes that nobody announced end the connection
+
+A writer announces each write to TCP, so the reader's kernel should get nothing during a run on the ring. [A late map](bugs/late_map_sends_bytes_round_ring.md) or
+[a rewriter](bugs/rewriter_adds_the_bytes_that_it_holds.md) can send it bytes all the same. Release 0.5.0 checked for that only as a run began, and otherwise delivered them after the ring's.
+So the stream could be out of order with no error. Neither bug has a cure that costs less than a system call for each message, and the rewriter has none at all: their entries have the arguments.
+
+## What we do
+
+| Who | When | Costs |
+|---|---|---|
+| The reader | Before it reads the kernel during a run | Nothing, unless the kernel has news |
+| The reader | Before it reads the ring, if the kernel has news. Its upkeep now asks for bytes too, in the `poll` that it made anyway | Nothing |
+| The writer | As it leaves its slot or closes, it compares its count with its kernel's, if the socket is in a map | One system call for each seal |
+
+The second row is the only part that is a cure. A reader that has made no call for 4 ms gets the reset before any byte that is out of order. A busier one can get such bytes first.
+
+## The price
+
+A map that sends into a quiet connection used to work, and now resets it. Four tests expected those bytes, and now expect the reset.
+The reader cannot spare that case. The rewriter's held bytes also come to an empty ring, after any delay, and the two look the same there.
+The writer could spare it if it knew when the map first sent, but `TCP_INFO` tells only of the last time.
+
+## What we did not do
+
+- **Reset whenever the counts differ.** A tracer that adds a header to each write makes them differ, and its stream is in order. So the writer compares only if it has itself sent nothing since the run began.
+- **Compare without asking for a map.** A child, a taker or the agent may rightly have written to the socket between the seal and the comparison.
+
+## What stays silent
+
+The reader must make a call between the bytes' arrival and the end of the run, or the writer must leave its slot while the map still has its socket. Otherwise nothing is noticed:
+the run ends by a spill, or its writer is killed, or the rewriter holds its bytes until after a seal. A last count in the slot, which a closing writer marks as final, would cover a close. We did not build it.
