@@ -8,4 +8,6 @@
 
 **Fix.** It also looks if that VM is only discovery's.
 
-**Test.** `tests/bugs/isolation/discovery_displaces_remembered_tenant.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/isolation/tenant_is_inferred_from_a_name.py`

@@ -6,6 +6,8 @@
 
 **Cause.** `note_grant` erases every grant that shares an id with the new one, and a sidecar's id counts although it is not random.
 
-**Fix.** None was tried. Leaving such sidecars' ids out of a grant is left to try.
+**At first.** No fix was tried. Leaving such sidecars' ids out of a grant is left to try.
 
-**Test.** `tests/bugs/isolation/order_beside_reused_sidecar_erases_other_tenant.py`.
+**Fix.** With [declared tenants](../declared-tenants.md), each subject has its own row, so none erases another. The first VM is alone after its restart, or in red if that is declared.
+
+**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** It counts if it is that of the VM's first enrolment.
 
-**Test.** `tests/bugs/isolation/plugin_hides_operators_tenant_at_restart.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`

@@ -6,6 +6,8 @@
 
 **Cause.** A new worker takes an address that the namespace lacks for one that has gone.
 
-**Not fixed.** We only reasoned. The order would have to say whether a link has ever had the address. Repeating `vm add` brings it back.
+**At first.** We only reasoned. The order would have to say whether a link has ever had the address. Repeating `vm add` brings it back.
+
+**Fix.** The order now lists the added addresses that no link has had yet. Only the others count as lost when they are missing.
 
 **Test.** `tests/bugs/containers/reload_drops_address_that_awaits_its_link.py`

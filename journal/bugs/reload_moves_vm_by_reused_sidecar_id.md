@@ -8,4 +8,6 @@
 
 **Fix.** For a registered VM, an id that is not random counts only if it is the first enrolment's.
 
-**Test.** `tests/bugs/isolation/reload_moves_vm_by_reused_sidecar_id.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`

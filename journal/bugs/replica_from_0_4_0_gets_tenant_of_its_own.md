@@ -6,6 +6,8 @@
 
 **Cause.** By our reading, `Orders::inherit` honours a replica's exemption only if its id is random, and so takes this one for the first container's namesake. A grant from 0.4.0 has had that effect since [it names its containers](tenant_from_0_4_0_is_lost_at_restart.md).
 
-**Not fixed.** It was found late, and we tried no fix.
+**At first.** It was found late, and we tried no fix.
 
-**Test.** `tests/bugs/upgrades/replica_from_0_4_0_gets_tenant_of_its_own.py` shows it.
+**Fix.** With [declared tenants](../declared-tenants.md), only the VM's own name is in doubt, and not the name that it asked for.
+
+**Test.** `tests/bugs/upgrades/replica_from_0_4_0_gets_tenant_of_its_own.py`

@@ -8,4 +8,6 @@
 
 **Fix.** A registered VM with an heir keeps the tenant that it has inherited.
 
-**Test.** `tests/bugs/isolation/restart_beside_sidecar_loses_operators_tenant.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`

@@ -9,4 +9,6 @@
 **Fix.** To prefer the checkpoint would let an old backup undo the operator. So each grant has a stamp, which travels with the checkpoint. It is the time of day, or else just above the container's last stamp.
 A checkpoint with a later stamp replaces the grant. Any other conflict still gives a tenant of its own.
 
-**Test.** `tests/bugs/isolation/return_loses_later_tenant.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`

@@ -8,4 +8,6 @@
 
 **Fix.** A new worker marks the grant of the VM that has the host's namespace.
 
-**Test.** `tests/bugs/upgrades/upgraded_host_loses_tenant_at_reboot.py`
+**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+
+**Test.** `tests/bugs/upgrades/tenants_of_0_5_0_are_lost.py`

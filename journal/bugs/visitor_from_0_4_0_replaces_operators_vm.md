@@ -6,6 +6,8 @@
 
 **Cause.** By our reading, 0.4.0 wrote an enrolment file for such a container, which this release does not. `--undo` registers the namespace from that file, under the container's name.
 
-**Not fixed.** It was found late, and we tried no fix. A container that starts after the upgrade does not have the fault.
+**At first.** It was found late, and we tried no fix. A container that starts after the upgrade does not have the fault.
 
-**Test.** `tests/bugs/upgrades/visitor_from_0_4_0_replaces_operators_vm.py` shows it.
+**Fix.** The files no longer register a namespace whose last VM was the operator's own and has only been let go by a leave.
+
+**Test.** `tests/bugs/upgrades/visitor_from_0_4_0_replaces_operators_vm.py`

@@ -17,6 +17,7 @@
 #include "agent/daemon/settings.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/paths.hpp"
 #include "control/checkpoint.hpp"
 #include "control/client.hpp"
 #include "control/enrolments.hpp"
@@ -61,17 +62,26 @@ bool adopts_by_default() try {
   return control::Client::if_running(state_folder()).call("settings").at("containers_by_default");
 }
 
-void before_create(const Arguments& call) {
+// A removal of Nearwire leaves this program, since the engine needs it for the containers that it has made.
+bool is_installed() {
+  return fs::exists(base::own_program().replace_filename("nearwire"));
+}
+
+// Returns whether the container is to be under Nearwire.
+bool before_create(const Arguments& call) {
   Bundle bundle(call.option("bundle", "b", "."));
   if (call.verb != "restore") bundle.undo_earlier_adoption();
+  if (!is_installed()) return false;
   const std::optional<bool> wish = bundle.wish(call.container);
-  if (wish ? *wish : adopts_by_default()) bundle.adopt(call.container);
+  if (!(wish ? *wish : adopts_by_default())) return false;
+  bundle.adopt(call.container);
+  return true;
 }
 
 void enrol(const Arguments& call, const json& state) {
   const Bundle bundle(state.at("bundle").get<std::string>());
   const auto vm = bundle.vm(state.at("pid"));
-  if (!vm) return;
+  if (!vm || !is_installed()) return;
   control::forget_dump(sockets::cookie_of_netns(sockets::open_netns(vm->netns).get()), holder_of(call),
                        false);
   control::Choices choices = bundle.choices();
@@ -107,7 +117,7 @@ void before_delete(const Arguments& call, const RealRuntime& runtime) {
 }
 
 void prepare(Arguments& call, const RealRuntime& runtime) try {
-  if (call.verb == "create" || call.verb == "run" || call.verb == "restore") return before_create(call);
+  if (call.verb == "create" || call.verb == "run") return void(before_create(call));
   if (call.verb == "delete") return before_delete(call, runtime);
   if (call.verb != "start" && call.verb != "exec") return;
   const json state = runtime.state_of(call);
@@ -115,6 +125,13 @@ void prepare(Arguments& call, const RealRuntime& runtime) try {
   call.verb == "start" ? enrol(call, state) : before_exec(call, state);
 } catch (const std::exception& error) {
   complain(call, error);
+}
+
+bool before_restore(const Arguments& call) try {
+  return before_create(call);
+} catch (const std::exception& error) {
+  complain(call, error);
+  return false;
 }
 
 }  // namespace
@@ -127,7 +144,7 @@ int main(int argc, char** argv) try {
   if (concerns_agent(call)) {
     prepare(call, runtime);
     if (call.verb == "checkpoint") return checkpoint(call, runtime);
-    if (call.verb == "restore") return restore(call, runtime);
+    if (call.verb == "restore") return restore(call, runtime, before_restore(call));
   }
   runtime.become(call.words);
 } catch (const std::exception& error) {

@@ -79,7 +79,8 @@ json state_after_restore(const Arguments& call, const RealRuntime& runtime) {
 
 class Restore {
  public:
-  Restore(Arguments& call, const RealRuntime& runtime) : call_(call), runtime_(runtime) {
+  Restore(Arguments& call, const RealRuntime& runtime, bool is_wanted)
+      : call_(call), runtime_(runtime), is_wanted_(is_wanted) {
     outdate_if_run_on(images_of(call));
     attempt(call, [&] {
       Bundle bundle(call.option("bundle", "b", "."));
@@ -140,16 +141,17 @@ class Restore {
     if (saved_ && saved_->has_tenant) {
       vm->tenant = saved_->tenant;
       choices.tenant = choices.brings_order = true;
-      choices.order_stamp = saved_->order_stamp;
     }
     // A copy with other addresses is another VM.
     if (saved_ && control::without(saved_->addresses, vm->addresses) != saved_->addresses)
       choices.incarnation = saved_->incarnation;
+    choices.only_joins |= !is_wanted_;
     control::Enrolments(state_folder()).enrol(holder_of(call_), "", *vm, choices);
   }
 
   const Arguments& call_;
   const RealRuntime& runtime_;
+  bool is_wanted_;
   std::string netns_;
   std::optional<Checkpoint> saved_;
   base::Descriptor mark_;
@@ -227,8 +229,8 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   return status;
 }
 
-int restore(Arguments& call, const RealRuntime& runtime) {
-  const Restore restoring(call, runtime);
+int restore(Arguments& call, const RealRuntime& runtime, bool is_wanted) {
+  const Restore restoring(call, runtime, is_wanted);
   if (!call.has_flag("--detach") && !call.has_flag("-d")) {
     restoring.finish_beside_runtime();
     runtime.become(call.words);

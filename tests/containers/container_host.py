@@ -22,6 +22,8 @@ for store in containers containerd kubelet; do
   mkdir -p "$0/$store" /var/lib/$store; mount --bind "$0/$store" /var/lib/$store
 done
 mkdir -p /etc/cni/net.d /etc/nearwire; rm -f /etc/cni/net.d/* /etc/nearwire/*
+# An agent of this machine's may have left tenants and an opt-out there.
+rm -rf /var/lib/nearwire
 mount --make-rshared /
 ip link set lo up
 echo ready

@@ -42,6 +42,17 @@ def check_third_container(machine, client_command):
     assert "needs the runtime" in machine.shell("nearwire ss third", check=False).stderr
 
 
+def check_removal(machine):
+    """The engine goes on calling the runtime that it made its containers with."""
+    ask = "podman exec db redis-benchmark -q -n 10 -t get"
+    for verb in "remove", "purge":
+        machine.shell(f"apt-get {verb} nearwire; ! command -v nearwire")
+        assert machine.shell(ask).stderr == ""
+        machine.shell("podman stop --time 0 db; podman start db; podman restart --time 0 db")
+        wait_until(lambda: "GET" in machine.shell(ask, check=False).stdout, "Redis to listen again")
+    assert "nearwire" not in machine.shell("podman logs db 2>&1").stdout
+
+
 def test_the_readmes_first_commands(package, folder):
     commands = re.search(r"```sh\n(.*?)```", (SOURCE / "README.md").read_text(), re.DOTALL)[1].splitlines()
     build, install, server, client, status = [command.removeprefix("sudo ") for command in commands]
@@ -63,5 +74,6 @@ def test_the_readmes_first_commands(package, folder):
         machine.wait_for_ring_traffic()
         print(machine.shell(status).stdout)
         check_third_container(machine, client)
+        check_removal(machine)
         # A client would end by itself without its server, in the middle of its removal.
         machine.shell("podman rm --force --time 0 third client; podman rm --force --time 0 db")

@@ -37,6 +37,8 @@ mount -t devpts pts /dev/pts; mount -t tmpfs shm /dev/shm; mount -t tmpfs -o mod
 mount -t cgroup2 none /sys/fs/cgroup
 # podman cannot keep containers on an overlay, which this root is.
 mkdir -p /var/lib/containers; mount -t tmpfs containers /var/lib/containers
+# The real machine's agent may have left its settings and tenants. Only the overlay loses them.
+rm -rf /etc/nearwire/* /var/lib/nearwire
 mkdir -p /lib/modules; ln -s {modules} /lib/modules/
 ip link set lo up
 # Before 6.4, a busy kernel leaves packets to ksoftirqd. They should still arrive before their sender goes on.

@@ -23,17 +23,6 @@ constexpr size_t kMostAddresses = 256;
 // meter and crash detection open in it.
 constexpr int kOwnDescriptors = 11;
 
-void check_name(const char* what, const std::string& name) {
-  if (name.size() > kLongestName ||
-      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
-    base::fail("a {}'s name may have up to {} bytes, and no control characters", what, kLongestName);
-  }
-  using Handling = nlohmann::json::error_handler_t;
-  const nlohmann::json text = name;
-  if (text.dump(-1, ' ', false, Handling::ignore) != text.dump(-1, ' ', false, Handling::replace))
-    base::fail("a {}'s name must be UTF-8", what);
-}
-
 uint64_t new_incarnation() {
   using namespace std::chrono;
   const uint64_t now = duration_cast<microseconds>(system_clock::now().time_since_epoch()).count();
@@ -49,6 +38,17 @@ bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns, 
 }
 
 }  // namespace
+
+void check_name(const char* what, const std::string& name) {
+  if (name.size() > kLongestName ||
+      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
+    base::fail("a {}'s name may have up to {} bytes, and no control characters", what, kLongestName);
+  }
+  using Handling = nlohmann::json::error_handler_t;
+  const nlohmann::json text = name;
+  if (text.dump(-1, ' ', false, Handling::ignore) != text.dump(-1, ' ', false, Handling::replace))
+    base::fail("a {}'s name must be UTF-8", what);
+}
 
 fleet::MonitoredVm Registry::monitored(const control::VmSpec& spec, uint64_t run) {
   const std::set<Address> addresses = addresses_of(spec);

@@ -14,8 +14,8 @@ std::string RecordTable::key_of(List list, const VmRecord& record) {
   return (list == List::kVms ? "vms/" : "unseen_deaths/") + record.spec.name;
 }
 
-std::string RecordTable::key_of(const Grant& grant) {
-  return grant.holders.empty() ? "grants/vm/" + grant.name : "grants/container/" + grant.holders[0];
+std::string RecordTable::key_of(const Declaration& declaration) {
+  return fmt::format("{}{}", kTenants, declaration.subject);
 }
 
 std::string RecordTable::key_of_order(uint64_t netns_cookie) {
@@ -41,7 +41,8 @@ Records RecordTable::read(const base::Table::Rows& rows) {
 void RecordTable::replace(const Records& records) {
   base::Table::Rows rows;
   json rest = records;
-  for (const char* list : {"vms", "released", "unseen_deaths", "orders", "grants", "former", "machines"})
+  for (const char* list :
+       {"vms", "released", "unseen_deaths", "orders", "tenants", "grants", "former", "machines"})
     rest.erase(list);
   for (const auto& [field, value] : rest.items()) rows[field] = value.dump();
   for (const VmRecord& vm : records.vms) rows[key_of(List::kVms, vm)] = json(vm).dump();
@@ -50,7 +51,8 @@ void RecordTable::replace(const Records& records) {
   for (const UnseenDeath& dead : records.unseen_deaths)
     rows[key_of(List::kUnseenDeaths, dead.vm)] = json(dead).dump();
   for (const Order& order : records.orders) rows[key_of_order(order.netns_cookie)] = json(order).dump();
-  for (const Grant& grant : records.grants) rows[key_of(grant)] = json(grant).dump();
+  for (const Declaration& each : records.tenants) rows[key_of(each)] = json(each).dump();
+  for (const json& grant : records.grants) rows[fmt::format("{}{}", kGrants, rows.size())] = grant.dump();
   // Release 0.4.0 knows nothing of QEMU, so its records leave those as they were.
   for (const json& machine : records.has_orders ? records.machines : read().machines) {
     if (const auto name = "/vm/name"_json_pointer; machine.contains(name) && machine[name].is_string())

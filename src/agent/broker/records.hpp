@@ -48,27 +48,20 @@ struct Order {
   std::vector<std::string> dropped{};
   int pid = 0;
   bool has_lapsed = false;    // the VM that it was given for has been removed, or has lost its last network
-  bool is_inherited = false;  // from a grant or a checkpoint
+  bool is_inherited = false;  // from a Declaration or a checkpoint
+  std::vector<std::string> awaited{};  // those of `added` that no link has had yet
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, netns_cookie, netns, name, has_tenant, tenant, holders,
-                                                added, dropped, pid, has_lapsed, is_inherited)
+                                                added, dropped, pid, has_lapsed, is_inherited, awaited)
 
-// See Orders.
-struct Grant {
-  std::string name;
-  std::string tenant{};
-  std::vector<std::string> holders{};  // if it is a container's
-  std::string given{};                 // the tenant that the container would have had
-  bool has_stopped = false;            // after a plain removal, the name is free for another VM
-  int64_t noted = 0;                   // on the steady clock. Negative if that was in an earlier boot
-  bool is_hosts = false;               // the VM was the machine's own namespace
-  std::set<std::string> aliases{};     // what the container has been called, with no number added
-  // Orders a container's grants between hosts. It is the time of day in microseconds, or else just above the
-  // stamp that the container had, so a slow clock does no harm.
-  int64_t stamp = 0;
+// See Tenants.
+struct Declaration {
+  std::string subject;
+  std::string tenant;
+  bool holds = false;  // otherwise only an earlier VM had that tenant
+  int64_t serial = 0;  // the oldest is forgotten first
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted,
-                                                is_hosts, aliases, stamp)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declaration, subject, tenant, holds, serial)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {
@@ -95,25 +88,28 @@ struct Records {
   std::vector<uint32_t> home_cores{};  // which a new worker keeps off while it starts
   std::vector<Order> orders{};
   bool has_orders = false;  // release 0.4.0 keeps none
-  std::vector<Grant> grants{};
+  std::vector<Declaration> tenants{};
+  std::vector<nlohmann::json> grants{};  // what release 0.5.0 has in their place
   // VMs that had departed or that a leave has let go, while their crashes may yet be reported here.
   std::vector<VmRecord> former{};
   std::vector<nlohmann::json> machines{};  // each a qemu::MachineRecord
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
                                                 crashed_namespaces, removed_containers, home_cores, orders,
-                                                has_orders, grants, former, machines)
+                                                has_orders, tenants, grants, former, machines)
 
 class RecordTable {
  public:
   // The lists of Records, whose members each have a row.
   enum class List { kVms, kReleased, kUnseenDeaths, kFormer };
-  static constexpr std::string_view kGrants = "grants/";  // how their keys begin
+  // How their keys begin.
+  static constexpr std::string_view kTenants = "tenants/";
+  static constexpr std::string_view kGrants = "grants/";
 
   explicit RecordTable(std::filesystem::path file) : table_(std::move(file)) {}
 
   static std::string key_of(List list, const VmRecord& record);
-  static std::string key_of(const Grant& grant);
+  static std::string key_of(const Declaration& declaration);
   static std::string key_of_machine(const std::string& name) { return "machines/" + name; }
   static std::string key_of_order(uint64_t netns_cookie);
 

@@ -9,6 +9,9 @@
 
 namespace nearwire::agent {
 
+// Throws unless a VM or a tenant, as `what` says, may have that name.
+void check_name(const char* what, const std::string& name);
+
 // Which VMs are on this host. Each change is made on the broker's one thread, which puts it in one order with
 // pairing and sealing. Each can be repeated, and throws if it cannot be made.
 class Registry {

@@ -15,14 +15,13 @@
 
 #include "agent/broker/registry.hpp"
 #include "agent/common/errands.hpp"
+#include "agent/daemon/requests.hpp"
 #include "sockets/fence.hpp"
 
 namespace nearwire::agent {
 
 class Checkpoints {
  public:
-  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
-
   // Only the machine's own agent looks after the namespaces that an engine makes.
   Checkpoints(asio::io_context& loop, Registry& registry, fleet::CrashMonitor& crashes,
               const std::filesystem::path& state_folder, const std::filesystem::path& store,

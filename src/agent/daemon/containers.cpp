@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "agent/fleet/tenant_names.hpp"
 #include "base/log.hpp"
-#include "control/places.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
@@ -107,14 +107,36 @@ bool Containers::stays_removed(uint64_t netns_cookie, const std::vector<Enrolmen
 
 void Containers::note_choice(uint64_t netns_cookie, const std::vector<Enrolment>& enrolments) {
   const auto chooser = std::ranges::find_if(enrolments, &Enrolment::chose_tenant);
-  chosen_tenants_.erase(netns_cookie);
+  choosers_.erase(netns_cookie);
   if (chooser == enrolments.end()) return;
-  chosen_tenants_.emplace(netns_cookie, chooser->vm.tenant);
+  choosers_.emplace(netns_cookie, enrolments);
   // With no address, it makes no VM that would take the place of discovery's.
   const Vm* const vm = registry_.in_namespace(netns_cookie);
   if (chooser->vm.addresses.empty() && vm != nullptr && vm->discovered && vm->is_here() &&
       vm->spec.tenant != chooser->vm.tenant)
     registry_.remove(std::string(vm->spec.name));
+}
+
+std::vector<Enrolment> Containers::without_vm(uint64_t netns_cookie) const {
+  std::vector<Enrolment> enrolments = removed_;
+  std::erase_if(enrolments, [&](const Enrolment& each) { return each.netns_cookie != netns_cookie; });
+  return enrolments.empty() && has_choice(netns_cookie) ? choosers_.at(netns_cookie) : enrolments;
+}
+
+void Containers::follow_declarations(const Vm& joined) {
+  const VmRecord vm = joined.record();
+  const Order* const order = orders_.with_tenant(vm.netns_cookie);
+  if (!joined.is_here() || vm.enrolments.empty() || (order != nullptr && !order->is_inherited)) return;
+  control::VmSpec enrolled = vm.enrolments[0].vm;
+  enrolled.name = vm.spec.name;
+  enrolled.netns = vm.spec.netns;
+  orders_.amend(enrolled, vm.netns_cookie, vm.enrolments);
+  if (orders_.with_tenant(vm.netns_cookie) == nullptr || enrolled.tenant == vm.spec.tenant) return;
+  control::VmSpec spec = vm.spec;
+  spec.tenant = enrolled.tenant;
+  spec.incarnation = 0;
+  admit(spec, vm.netns_cookie);
+  registry_.note_enrolments(vm.spec.name, vm.enrolments);
 }
 
 void Containers::admit(const control::VmSpec& container, uint64_t netns_cookie) try {
@@ -184,7 +206,7 @@ void Containers::catch_up_identity(const std::vector<Enrolment>& enrolments) {
   if (has_started || is_bare) return registry_.remove(spec.name);
   log::warning("tenant_in_doubt",
                {{"name", spec.name}, {"tenants", nlohmann::json::array({spec.tenant, filed.vm.tenant})}});
-  spec.tenant = control::tenant_of_its_own(std::to_string(filed.netns_cookie));
+  spec.tenant = fleet::unknown_tenant(fleet::key_of_tenant(filed.vm.tenant));
   admit(spec, filed.netns_cookie);
 }
 
@@ -199,7 +221,7 @@ void Containers::catch_up(const Files& files) {
     if (!by_namespace.contains(left.netns_cookie) && is_still_attached(left))
       by_namespace[left.netns_cookie] = left.enrolments;
   }
-  chosen_tenants_.clear();
+  choosers_.clear();
   for (auto& [cookie, enrolments] : by_namespace) {
     // The VM takes the first one's path, and that of a container which has joined ends with it.
     std::ranges::stable_sort(enrolments, {}, &Enrolment::joined);
@@ -214,6 +236,13 @@ void Containers::catch_up(const Files& files) {
   for (const Enrolment& each : removed_) {
     if (std::ranges::count(present, each.netns_cookie, &VmRecord::netns_cookie) == 0)
       by_namespace.erase(each.netns_cookie);
+  }
+  // A container in an operator's VM is part of that, which only `vm add` brings back after a leave.
+  for (const VmRecord& left : registry_.released()) {
+    const auto filed = by_namespace.find(left.netns_cookie);
+    if (filed != by_namespace.end() && left.enrolments.empty() && !left.discovered &&
+        left.spec.name != filed->second[0].vm.name)
+      by_namespace.erase(filed);
   }
   const auto attempt = [this](const std::string& name, const std::vector<Enrolment>& enrolments) {
     try {

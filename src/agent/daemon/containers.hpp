@@ -43,10 +43,12 @@ class Containers {
   void catch_up(const Files& files);
   // Takes in all the enrolments that a namespace now has.
   void note_choice(uint64_t netns_cookie, const std::vector<control::Enrolment>& enrolments);
-  // Null unless a container there has named one. Such a container has no VM while it has no network.
-  [[nodiscard]] const std::string* chosen_tenant(uint64_t netns_cookie) const {
-    return chosen_tenants_.contains(netns_cookie) ? &chosen_tenants_.at(netns_cookie) : nullptr;
-  }
+  // Whether a container there has named a tenant. Such a container has no VM while it has no network.
+  [[nodiscard]] bool has_choice(uint64_t netns_cookie) const { return choosers_.contains(netns_cookie); }
+  // The enrolments of a namespace that was removed by command, or else of one that `has_choice`.
+  [[nodiscard]] std::vector<control::Enrolment> without_vm(uint64_t netns_cookie) const;
+  // Moves a VM to the tenant that is declared for a container which has just joined it.
+  void follow_declarations(const Vm& joined);
   // A container that is refused a new tenant does not stay in the old one.
   void admit(const control::VmSpec& container, uint64_t netns_cookie);
   // Takes the addresses of `newcomer` from any container that has lost them.
@@ -65,7 +67,7 @@ class Containers {
 
   Registry& registry_;
   Orders& orders_;
-  std::map<uint64_t, std::string> chosen_tenants_;  // by cookie
+  std::map<uint64_t, std::vector<control::Enrolment>> choosers_;  // by cookie
   std::vector<control::Enrolment>& removed_;
   Errands looks_;  // listing addresses waits for a lock of the whole machine's
   size_t looks_under_way_ = 0;

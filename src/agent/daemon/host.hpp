@@ -4,27 +4,21 @@
 #include <utility>
 
 #include "agent/broker/broker.hpp"
-#include "agent/daemon/checkpoints.hpp"
 #include "agent/daemon/configuration.hpp"
-#include "agent/daemon/containers.hpp"
-#include "agent/daemon/discovery.hpp"
 #include "agent/daemon/peer_finder.hpp"
 #include "agent/daemon/qemu_commands.hpp"
+#include "agent/daemon/registrar.hpp"
 #include "agent/daemon/server.hpp"
 #include "agent/daemon/store.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/messages/link.hpp"
 #include "agent/reports/sampler.hpp"
-#include "control/enrolments.hpp"
 
 namespace nearwire::agent {
 
 // The worker's parts put together, and the commands of src/control that act on them.
 class Host {
  public:
-  // Answers with what the function returns, or with the error that it throws.
-  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
-
   struct Handlers {
     std::function<void()> progressed;  // is called often in the course of long work
     std::function<void(const Respond&)> reload;
@@ -51,10 +45,10 @@ class Host {
   void refill_folder() { store_.publish(); }
   base::Table& table() { return store_.records().table(); }
   // Takes in what the state folder was too slow to give when the worker started.
-  void admit_waiting_containers();
+  void admit_waiting_containers() { registrar_.admit_waiting_containers(); }
   // Tries again what has failed.
   void repair();
-  void look_after_containers() { containers_.look_after_heirs(); }
+  void look_after_containers() { registrar_.look_after_containers(); }
   void look_for_socket_maps() { local_.look_for_socket_maps(); }
   void count_bytes() { local_.count(); }
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
@@ -64,22 +58,12 @@ class Host {
 
  private:
   // The commands that wait for a VM answer later. The others are `obey`'s.
-  void begin(const nlohmann::json& request, const Server::Reply& reply);
+  void begin(nlohmann::json request, const Server::Reply& reply);
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
   void list_connections(const std::string& name, const Server::Reply& reply);
   void report(std::function<std::string()> job, Server::Reply reply);
   void save_own_records();
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
-  nlohmann::json add(const nlohmann::json& request, Registry::Entrance entrance);
-  // The tenant of a VM that is added with none, if its name decides that.
-  [[nodiscard]] std::optional<std::string> tenant_by_name(const std::string& name, bool arrives) const;
-  bool obey_for_machine(nlohmann::json request, const Respond& respond);
-  void remove(const nlohmann::json& request);
-  void find_vms();
-  void note_gone(const std::string& name, uint64_t admission, bool unseen);
-  void leave(bool on, bool for_removal);
-  void note_leave(bool on, bool for_removal);
-  void return_from_removal();
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
   [[nodiscard]] std::optional<int64_t> budget() const;
@@ -101,17 +85,12 @@ class Host {
   Local local_;
   Broker broker_;
   Registry& registry_ = broker_.registry;
-  Orders orders_{store_.records(), registry_, records_};
-  Containers containers_{loop_, registry_, orders_, records_.removed_containers};
-  Checkpoints checkpoints_{loop_, registry_, crashes_, state_folder_, store_.folder(), [this] {
-                             if (!records_.adjustments.has_left) find_vms();
-                           }};
+  Registrar registrar_{loop_,    state_folder_, settings_, store_,
+                       records_, registry_,     crashes_,  [this] { save_own_records(); }};
   qemu::Machines machines_{{rota_, registry_, crashes_, totals_, link_.to_broker(), store_.records(),
                             [this] { store_.export_changes(); }}};
   TrafficMeter meter_;
   Sampler sampler_{loop_, registry_, meter_, settings_.name};
-  std::optional<Discovery> discovery_;
-  std::future<Containers::Files> enrolments_;  // until they have been read and admitted
   uint64_t commands_ = 0;
 };
 

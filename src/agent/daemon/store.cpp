@@ -156,8 +156,8 @@ std::optional<Records> newest_of(const std::vector<std::string>& documents, int6
 }
 
 // `newest_of` has warned of a document that is damaged.
-std::vector<Grant> grants_of_document(const fs::path& state_folder) try {
-  return grants_in(json::parse(read_if_there(state_folder / kDocumentName)));
+std::vector<Declaration> declarations_in_document(const fs::path& state_folder) try {
+  return declarations_in(json::parse(read_if_there(state_folder / kDocumentName)));
 } catch (const json::exception&) {
   return {};
 }
@@ -198,7 +198,7 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
       stall_(loop),
       disk_(loop) {
   take_over(briefing);
-  if (records_.table().rows().empty()) recall_grants(briefing.records.empty());
+  if (records_.table().rows().empty()) recall_tenants(briefing.records.empty());
   records_.put("opened", opened_);
   if (!records_.table().rows().contains("lease_key")) records_.put("lease_key", LeaseSigner::make_key());
   if (lseek(totals_file, 0, SEEK_END) == 0) {
@@ -243,11 +243,11 @@ void Store::take_over(const Briefing& briefing) {
 }
 
 // Nothing else outlasts a reboot.
-void Store::recall_grants(bool has_new_supervisor) {
-  std::vector<Grant> grants = lasting_grants_.read();
-  if (grants.empty() && has_new_supervisor) grants = grants_of_document(state_folder_);
+void Store::recall_tenants(bool has_new_supervisor) {
+  std::vector<Declaration> tenants = tenants_file_.read();
+  if (tenants.empty() && has_new_supervisor) tenants = declarations_in_document(state_folder_);
   base::Table::Rows rows;
-  for (const Grant& grant : grants) rows[RecordTable::key_of(grant)] = json(grant).dump();
+  for (const Declaration& each : tenants) rows[RecordTable::key_of(each)] = json(each).dump();
   if (!rows.empty()) records_.table().replace(std::move(rows));
 }
 
@@ -294,7 +294,7 @@ void Store::begin_export() {
 }
 
 void Store::when_stored(std::function<void()> done) {
-  lasting_grants_.save(records_.table().rows());
+  tenants_file_.save(records_.table().rows());
   const uint64_t version = records_.table().version();
   if (!is_worth_waiting_ || (exported_ == version && !is_exporting_)) return done();
   waiting_.emplace(version, std::move(done));
@@ -335,7 +335,7 @@ void Store::repair() {
     }
   }
   records_.table().repair();
-  lasting_grants_.save(records_.table().rows());
+  tenants_file_.save(records_.table().rows());
   export_changes();
   if (*is_unpublished_ && disk_.await_idle({})) publish();
 }
@@ -361,9 +361,9 @@ json Store::close(bool is_last) {
       base::replace_file(state / kTotalsFileName, {base::read_file(store / kTotalsFileName)}, kPrivate);
     });
   }
-  lasting_grants_.save(records_.table().rows());
+  tenants_file_.save(records_.table().rows());
   disk_.await_idle(std::chrono::milliseconds(is_last ? 500 : 100));
-  if (is_last) lasting_grants_.await_saving(kLongestExport);
+  if (is_last) tenants_file_.await_saving(kLongestExport);
   end_waits();
   return document;
 }

@@ -15,7 +15,7 @@
 #include "agent/broker/records.hpp"
 #include "agent/common/errands.hpp"
 #include "agent/common/running_totals.hpp"
-#include "agent/daemon/lasting_grants.hpp"
+#include "agent/daemon/tenants_file.hpp"
 #include "agent/daemon/tether.hpp"
 
 namespace nearwire::agent {
@@ -49,7 +49,7 @@ class Store {
 
  private:
   void take_over(const Briefing& briefing);
-  void recall_grants(bool has_new_supervisor);
+  void recall_tenants(bool has_new_supervisor);
   void begin_export();
   void end_waits(uint64_t up_to_version = UINT64_MAX);
 
@@ -60,7 +60,7 @@ class Store {
   base::Descriptor lock_;
   base::Descriptor totals_;  // their copy, unless that lacks a change
   RecordTable records_;
-  LastingGrants lasting_grants_{state_folder_};
+  TenantsFile tenants_file_{state_folder_};
   int64_t opened_;  // on the steady clock
   asio::steady_timer export_pause_;
   asio::steady_timer stall_;                                // expires if an export takes too long

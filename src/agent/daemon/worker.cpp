@@ -121,7 +121,7 @@ class Worker {
   }
 
   // There is nobody to `respond` to if the supervisor has asked for it.
-  void reload(const Host::Respond& respond) {
+  void reload(const Respond& respond) {
     checks_.add(std::bind(examine_successor, invocation_, succession_.configuration().fleet_address),
                 [this, respond](const std::shared_future<Successor>& checked) {
                   if (is_ending_) return;  // the caller asks the next worker

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A further address that you give a container by `vm add` is dropped at the agent's next reload or restart, if no link has it by then.
-# Harm: operations
-# Rank: 55
+# Status: fixed
 """The operator gives a container a further address by `vm add`, before any link has it. A reload drops that address.
 
 `control` gives a link the address first.

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container that was checkpointed under Nearwire is registered by the host that restores it, even if `containers.by_default` is false there.
-# Harm: operations
-# Rank: 45
-# Why: Its partners wait for its restore, and would be reset if no agent announced it.
+# Status: fixed
 """A container with no nearwire/enabled is restored on a host that keeps containers out.
 
 `control` starts it there anew.

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container that you wire by hand and add with no `--tenant` gets the tenant that you gave an earlier, deleted one of its name, although it names another.
-# Harm: operations
-# Rank: 45
+# Status: fixed
 """A --network none container db is wired by hand and gets the tenant red by `vm add`. It is deleted. A new container db
 names blue, is wired, and is added by a plain `vm add`. It must not be in red.
 

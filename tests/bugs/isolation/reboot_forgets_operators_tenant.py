@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""`vm add --tenant` isolates a container, a namespace and the host. After a reboot, each is back in the common tenant.
+"""`vm add --tenant` isolates a container and the host, and `tenant set` a namespace. After a reboot, each is back in the common tenant.
 A reboot here ends the containers, empties /run/nearwire and changes the boot's id.
 
 `control` only restarts the agent and the containers.
@@ -68,9 +68,10 @@ def case(host):
     given = {"early": "red", "late": "blue", "host": "green"}
     for name in given:
         give(name, given[name])
-    add_namespace("--tenant=black")
+    run(NEARWIRE, "tenant", "set", "vm/plain", "black")
     if not CONTROL:
-        saved = until(lambda: COPY.exists() and len(json.loads(COPY.read_text())["grants"]) == 4, "", 60, fatal=False)
+        four = [*given.values(), "black"]
+        saved = until(lambda: COPY.exists() and all(each in COPY.read_text() for each in four), "", 60, fatal=False)
         check("saved while the agent runs", bool(saved), True)
     reboot()
     check("after a reboot", {name: tenant(name) for name in given}, given)
@@ -89,7 +90,7 @@ def case(host):
 
     os.environ["NEARWIRE_STATE_DIR"] = str(host.folder / "state")
     host.start_agent()
-    add_namespace("--tenant=white")
+    run(NEARWIRE, "tenant", "set", "vm/plain", "white")
     until(lambda: run("grep", "-q", "white", host.folder / "state/state.json", check=False).returncode == 0, "the file", 60)
     host.stop_agent()
     new_boot(host)

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Under containerd, a new container gets the tenant that you gave another VM, if a sidecar with its id was in that VM at the time.
-# Harm: operations
-# Rank: 65
+# Status: fixed
 """`debug` is in a's network when the operator gives a red. A later `debug` has an unrelated namespace to itself,
 and must not be in red.
 

@@ -22,7 +22,7 @@ def case(rig):
         vm.ip("address", "flush", "dev", "eth0"), vm.ip("address", "add", f"{address}/24", "dev", "eth0")
         plugin(host, "ADD", vm, "back", address, "bank")
     CONTROL or host.start()
-    expected = {"web": "bank", "db": "bank" if CONTROL else "host-"}
+    expected = {"web": "bank", "db": "bank" if CONTROL else "unkno"}
     until(lambda: tenants() == expected, 20)
     print(f"expected: {expected}\ncame:     {tenants()}")
     return tenants() == expected

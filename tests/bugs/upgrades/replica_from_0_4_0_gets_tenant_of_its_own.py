@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Under containerd, if two containers ask for one name and you give the first a tenant by `vm add`, the second gets a tenant of its own at its next restart. That also holds for a tenant given under 0.4.0.
-# Harm: operations
-# Rank: 60
+# Status: fixed
 # Needs: release-0.4.0
 """Under 0.4.0 and containerd, the containers w1 and w2 both ask for the name web, and the operator gives w1's VM
 the tenant red. The host is upgraded, and w2 is restarted. It must keep the default tenant, as it does under Podman.

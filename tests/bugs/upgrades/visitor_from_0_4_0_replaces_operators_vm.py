@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A container that started under 0.4.0 in a namespace which you had added takes your VM's place after the upgrade, at `agent leave --undo`. `vm add` of your VM then fails.
-# Harm: operations
-# Rank: 60
+# Status: fixed
 # Needs: release-0.4.0
 """Under 0.4.0, the operator adds the VM op, and the container visitor starts in its namespace. The host is upgraded.
 The operator runs `agent leave`, and undoes it with `--undo` and `vm add`, as docs/operations.md says.

@@ -4,9 +4,9 @@ from rig.box import NEARWIRE, run
 
 
 class Containers:
-    def __init__(self, host, *namespaces):
+    def __init__(self, host, *namespaces, plugins=()):
         self.host = host
-        host.start_agent(), host.use_containerd()
+        host.start_agent(), host.use_containerd(*plugins)
         for number, name in enumerate(namespaces, 1):
             run("ip", "netns", "add", name)
             run(*f"ip link add l{name} up type veth peer v netns {name}".split())

@@ -24,6 +24,11 @@ def podman_network(name, number):
     Path(f"/etc/cni/net.d/{name}.conflist").write_text(json.dumps(network))
 
 
+def kind_of(tenant):
+    """A named tenant's name, or else "alone" or "default"."""
+    return "alone" if tenant.startswith("unknown-") else "default" if tenant.startswith("host-") else tenant
+
+
 class Steps:
     """Is true if each step has given what was expected."""
 
