@@ -44,7 +44,7 @@ SECTIONS {
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_19Reception19note_kernels_answerEl)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_19Reception3runEv)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_19Reception4lookEv)
-    *(.text*._ZN8nearwire5guest12_GLOBAL__N_19free_fileERNS0_4FileE)
+    *(.text*._ZN8nearwire5guest12_GLOBAL__N_114release_lockedERNS0_4FileEPNS0_9LateCloseE)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_19on_socketIXadL_ZNS0_13get_peer_nameERNS0_6SocketERKNS0_4CallEEELi0EEElS7_)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_19on_socketIXadL_ZNS0_20receive_into_buffersERNS0_6SocketERKNS0_4CallEEELi0EEElS7_)
     *(.text*._ZN8nearwire5guest12close_socketERNS0_6SocketE)

@@ -10,6 +10,7 @@
 #include "guest/process/confinement.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/late_close.hpp"
 #include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
@@ -99,10 +100,6 @@ bool could_mislead_other_threads(int descriptor) {
           socket->holders.has_relatives());
 }
 
-bool may_hold_up_others(int descriptor) {
-  return is_a(Kind::kSocket, descriptor) && has_another_thread() && may_linger(descriptor);
-}
-
 // dup2 cannot park its descriptor, so it waits for the calls that may use that. Here it does so with no lock
 // held, and can still fail.
 bool is_ready_for_replacing(int onto) {
@@ -123,28 +120,6 @@ void await_unparking(int descriptor) {
   const Locked locked(process_lock);  // under which the word is cleared before the descriptor is closed
 }
 
-// Keeps a socket that may linger open until the lock is free again.
-class LateClose {
- public:
-  LateClose() = default;
-  ~LateClose() {
-    if (copy_ >= 0) sys(SYS_close, copy_);
-  }
-  LateClose(const LateClose&) = delete;
-  LateClose& operator=(const LateClose&) = delete;
-
-  // With process_lock. With no number free at all, the close lingers under that.
-  void keep(int descriptor) {
-    copy_ = private_copy(descriptor);
-    if (copy_ >= 0) set_file_at(copy_, nullptr);  // or a child that is forked meanwhile could never close it
-    if (copy_ < 0) copy_ = static_cast<int>(sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, kStandardNumbers));
-    if (copy_ >= 0) expect_late_close(copy_);
-  }
-
- private:
-  int copy_ = -1;
-};
-
 // The lowest descriptor in the range that has a word, or -1. Only the private ones are a vfork child's too.
 int next_known(uint32_t first, uint32_t last) {
   const int own = next_private(first);
@@ -155,16 +130,11 @@ int next_known(uint32_t first, uint32_t last) {
   return own >= 0 && static_cast<uint32_t>(own) <= last ? own : -1;
 }
 
-bool is_closed_late(int descriptor) {
-  return descriptor >= 0 && next_late_close(descriptor) == descriptor;
-}
-
 // Another thread may make one of the guest's descriptors at any number that is free.
 bool is_programs_alone(int descriptor) {
   if (*channel::single_threaded != 0) return word_at(descriptor).value == 0;
   const Locked locked(process_lock);
-  return word_at(descriptor).value == 0 && sys(SYS_fcntl, descriptor, F_GETFD) >= 0 &&
-         !is_closed_late(descriptor);
+  return word_at(descriptor).value == 0 && sys(SYS_fcntl, descriptor, F_GETFD) >= 0;
 }
 
 long copy_descriptor(const Call& call) {
@@ -199,9 +169,8 @@ long copy_descriptor(const Call& call) {
     return -EBUSY;
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   // Another thread is closing the file behind it.
-  if (replaces && (is_a(Kind::kPrivate, onto) || is_closed_late(onto))) return -EBUSY;
-  // Not before the call is sure, since the copy's close takes the process's marks off the socket.
-  if (replaces && may_hold_up_others(onto) && socket_at(onto)->descriptor_count == 1) replaced.keep(onto);
+  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;
+  if (replaces && is_a(Kind::kSocket, onto) && has_another_thread()) replaced.keep(onto);
   Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
   const OnExit closed([onto] { end_closing(onto); });
   const ProgramTakesNumber taking;
@@ -240,7 +209,7 @@ long close_descriptor(const Call& call) {
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
     if (remaining == nullptr && is_urgent) {
-      if (may_linger(descriptor)) late.keep(descriptor);
+      late.keep(descriptor);
       return make(call);
     }
   }
@@ -270,13 +239,10 @@ long close_descriptors(const Call& call) {
     bool is_private = false;
     {
       const Locked locked(process_lock);
-      const int late = next_late_close(first);
       known = next_known(first, last);
-      const bool is_late = late >= 0 && static_cast<uint32_t>(late) <= last && (known < 0 || late < known);
-      if (is_late) known = late;
       if (known < 0) return first <= last ? sys(SYS_close_range, first, last, 0) : 0;
       if (first < static_cast<uint32_t>(known)) sys(SYS_close_range, first, known - 1, 0);
-      is_private = is_late || is_a(Kind::kPrivate, known);
+      is_private = is_a(Kind::kPrivate, known);
     }
     if (!is_private) close_descriptor(call_of(SYS_close, known));
     first = known + 1;

@@ -5,6 +5,7 @@
 #include "guest/link/session.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
+#include "guest/process/late_close.hpp"
 #include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -93,65 +94,28 @@ Socket* passed_back(File& file, int kept) {
   return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(cookie_of(kept)) : nullptr;
 }
 
-// With process_lock, which the last user needs. Returns a descriptor that the caller must close, since that
-// may linger, or -1.
-int free_file(File& file) {
-  int lingering = -1;
+// With process_lock, which the last user needs.
+void release_locked(File& file, LateClose* late = nullptr) {
   if (const int kept = file.descriptor; kept >= 0) {
     finish(file);
     set_file_at(kept, nullptr);
     Socket* const remaining = passed_back(file, kept);
-    if (remaining == nullptr && may_linger(kept)) lingering = kept;
-    if (lingering < 0) close_beside(remaining, call_of(SYS_close, kept));
+    if (late != nullptr) late->keep(kept);
+    close_beside(remaining, call_of(SYS_close, kept));
   }
   const Kind kind = file.kind;
-  if (kind == Kind::kEpoll) return free_epoll_set(as_set(file)), -1;
+  if (kind == Kind::kEpoll) return free_epoll_set(as_set(file));
   file.kind = Kind::kFree;
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
-  return lingering;
-}
-
-void release_locked(File& file) {
-  if (const int lingering = free_file(file); lingering >= 0) sys(SYS_close, lingering);
 }
 
 void lock_and_release(File& file) {
-  process_lock.lock();
-  const int lingering = free_file(file);
-  if (lingering >= 0) expect_late_close(lingering);
-  process_lock.unlock();
-  if (lingering >= 0) sys(SYS_close, lingering);
+  LateClose late;
+  const Locked locked(process_lock);
+  release_locked(file, &late);
 }
 
 }  // namespace
-
-bool may_linger(int descriptor) {
-  linger on_close{};
-  return get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close) && on_close.l_onoff != 0 &&
-         on_close.l_linger != 0;
-}
-
-void expect_late_close(int descriptor) {
-  Thread& thread = front::this_thread();
-  thread.late_descriptor = descriptor;
-  thread.late_cookie = cookie_of(descriptor);
-}
-
-// A close frees its number before it lingers, so only the cookie tells that it is yet to begin.
-int next_late_close(uint32_t first) {
-  if (in_vfork_child(front::this_thread())) return -1;
-  int lowest = -1;
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
-    if (thread == &front::this_thread() || !thread->is_taken || thread->late_cookie == 0) continue;
-    const int late = thread->late_descriptor;
-    if (word_at(late).value != 0 || cookie_of(late) != thread->late_cookie) {
-      thread->late_cookie = 0;
-    } else if (static_cast<uint32_t>(late) >= first && (lowest < 0 || late < lowest)) {
-      lowest = late;
-    }
-  }
-  return lowest;
-}
 
 void release_if_call_is_over(Socket& socket) {
   if (!socket.has(Fact::kCloseIsPutOff) || is_in_short_call(socket)) return;

@@ -11,9 +11,6 @@ bool may_follow_descriptors();
 // Whether it may, and sees the process's calls.
 bool follows_descriptors();
 
-// Closing it may wait for its peer, which must not happen under process_lock.
-bool may_linger(int descriptor);
-
 // With no lock held. Holds a reference to each socket while it is visited.
 template <typename Visit>
 void for_each_open_socket(Visit visit) {
@@ -25,11 +22,6 @@ void for_each_open_socket(Visit visit) {
 }
 
 // With process_lock.
-
-// For a socket's descriptor that has no word, and that this thread will close once the lock is free.
-void expect_late_close(int descriptor);
-// The lowest such descriptor from `first` on that is still open, or -1. Nobody else may close it.
-int next_late_close(uint32_t first);
 
 void follow(File& file, File::Kind kind, int descriptor);
 // Null if it cannot be followed.

@@ -122,8 +122,6 @@ struct alignas(64) Thread {
   bool has_mapped_stack;           // by its last call that changed a mapping
   bool maps_for_generator;         // in the current one
   VforkLoan vfork_loan;
-  int late_descriptor;   // the last of the guest's own that it left to close with no lock held
-  uint64_t late_cookie;  // of that socket, or 0
   int64_t looked_for_death_at;
   WaitState waits;
   HeldSignals signals;

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If one thread closes every high descriptor number while another closes a socket with `SO_LINGER`, Nearwire can close one of the program's later files.
-# Harm: results
-# Rank: 75
-# Why: A `close` of a number that Nearwire does not follow goes straight to the kernel.
+# Status: fixed
 """One thread closes a socket that has SO_LINGER, and is stopped before its last system call. Another closes all higher
 numbers one by one, and then copies a file to each that is free. The first thread must not close any of those.
 
@@ -21,11 +17,12 @@ static int test(void) {
   pthread_t closer;
   int lost = 0;
   setrlimit(RLIMIT_NOFILE, &limit);
-  start_tracer(SYS_close, getenv("LD_PRELOAD") ? 2 : 1);
+  start_tracer(getenv("LD_PRELOAD") ? SYS_munmap : SYS_close, 1);
   s = warm(dial());
   setsockopt(s, SOL_SOCKET, SO_LINGER, &on, sizeof on);
   pthread_create(&closer, 0, close_socket, 0);
   if (!is_stopped_within(20)) puts("SETUP: the close was not stopped"), exit(2);
+  if (getenv("LD_PRELOAD") && fcntl(s, F_GETFD) >= 0) puts("SETUP: it was stopped too early"), exit(2);
   if (trigger) for (int each = s + 1; each < 1024; ++each) close(each);
   static char is_copy[1024];
   for (int copy; (copy = fcntl(0, F_DUPFD, s + 1)) >= 0;) is_copy[copy] = 1;
