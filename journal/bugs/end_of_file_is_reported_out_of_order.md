@@ -10,6 +10,6 @@ No event was late or missing, and a thread that was already asleep got the kerne
 **Fix.** A close, a shutdown or an exit stamps its slot, in four bytes that were padding. A wait that hears of such a socket moves it ahead of the events whose news came later.
 It only reorders what the wait returns anyway, so a false stamp cannot lose an event.
 
-**What remains.** A peer that is killed leaves no stamp, and nor does one with an older library or under another kernel. An array that is too small for both events may get the bytes first.
+**Later.** That missed killed peers, small arrays and large batches. [The ready list now orders ends](../ends-on-the-ready-list.md).
 
 **Test.** `tests/bugs/epoll/end_of_file_is_reported_out_of_order.py`.

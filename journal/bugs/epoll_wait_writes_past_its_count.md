@@ -10,7 +10,6 @@
 A buffer could lose edges to an array that is partly bad. So the guest first touches each page that events could reach, and asks only for as many as fit.
 If the array goes bad during the sleep, it raises the refused edges again. It cannot do that in a set that another process has changed.
 
-**What remains.** A wait that began on the direct path is the program's own call. If another thread gives the set its first ring during that wait, a bell can still land past the count.
-Preventing that would take every wait of every program off the direct path. [That is open](early_wait_writes_past_its_count.md).
+**Later.** A wait that began on the direct path is the program's own call, and needed [another fix](early_wait_writes_past_its_count.md).
 
 **Test.** `tests/bugs/epoll/epoll_wait_writes_past_its_count.py` and `large_epoll_array_changes_past_its_count.py`.

@@ -1,13 +1,15 @@
-# A killed peer's end of file is reported after later bytes
+# A killed peer's end of file was reported after later bytes
 
-This bug is open. It is what remains of [a wider bug](end_of_file_is_reported_out_of_order.md).
+It was what remained of [a wider bug](end_of_file_is_reported_out_of_order.md).
 
 **Found by.** A model, by reading its own fix. Another wrote the script.
 
-**How it shows.** One connection ends, and half a second later another gets ring bytes. A wait reports the bytes first if that peer was killed, or if it takes only one event. No event is lost.
+**How it showed.** One connection ended, and half a second later another got ring bytes. A wait reported the bytes first if that peer was killed, or if it took only one event. No event was lost.
 
-**Cause.** Only a peer that closes stamps its end, and a wait orders only the events that it returns.
+**Cause.** Only a peer that closes stamps its end, and a wait ordered only the events that it returned.
 
-**Why it stays.** No fix was built. The kernel [does not date a FIN](write_after_killed_peers_fin_reads_reset.md) finely enough, and a small array would need a system call in every wait.
+**Fix.** [An end takes its place on the ready list](../ends-on-the-ready-list.md), and `TCP_INFO` dates one that has no stamp.
+
+**What remains.** [That date is coarse](killed_peers_end_is_dated_coarsely.md).
 
 **Test.** `tests/bugs/epoll/killed_peers_end_is_reported_out_of_order.py`

@@ -1,13 +1,13 @@
-# Many ends of file are reported out of order
+# Many ends of file were reported out of order
 
-This bug is open. It is what remains of [a wider bug](end_of_file_is_reported_out_of_order.md).
+It was what remained of [a wider bug](end_of_file_is_reported_out_of_order.md).
 
 **Found by.** A model, as an independent tester.
 
-**How it shows.** 200 clients close, and then 200 others write. One wait reports most of the ends behind the writers. No event is lost.
+**How it showed.** 200 clients closed, and then 200 others wrote. One wait reported most of the ends behind the writers. No event was lost.
 
-**Cause.** A wait stops sorting after 16,384 steps, since it holds the lock of its set.
+**Cause.** A wait sorted its array by insertion, and stopped after 16,384 steps.
 
-**Why it stays.** No fix was built.
+**Fix.** [An end takes its place on the ready list](../ends-on-the-ready-list.md), which has a merge sort.
 
 **Test.** `tests/bugs/epoll/many_ends_are_reported_out_of_order.py`

@@ -62,8 +62,7 @@
 
 // Finds the address of that descriptor's word.
 .macro find_word register, low_half
-  mov %edi, \low_half
-  shl $3, \register
+  imul $8, %edi, \low_half
   add nearwire_descriptor_table + TABLE_WORDS(%rip), \register
 .endm
 
@@ -276,15 +275,16 @@ function nearwire_enter_wait
   check_bounds nearwire_enter_may_block
   begin_call %edi, USE_WAITS
   save rax, FRAME_RAX
+  mov %rsi, THREAD_DIRECT_WAIT_ARRAY(%r11)
+  mov %rdx, THREAD_DIRECT_WAIT_ROOM(%r11)
   find_word %rcx, %ecx
   testb $PATH_BITS - PATH_DIRECT, (%rcx)
   jnz 2f
   save rcx, FRAME_SPARE
-  mov %rdx, %rcx
   rdtsc
   mov %eax, THREAD_DIRECT_WAIT_BEGAN(%r11)
   mov %edx, THREAD_DIRECT_WAIT_BEGAN + 4(%r11)
-  mov %rcx, %rdx
+  mov THREAD_DIRECT_WAIT_ROOM(%r11), %rdx
   load rax, FRAME_RAX
 symbol nearwire_direct_wait
   direct_syscall

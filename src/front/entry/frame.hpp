@@ -43,7 +43,9 @@ static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Threa
               offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, spare_stack) == THREAD_SPARE_STACK &&
               offsetof(Thread, short_path_stack) == THREAD_SHORT_PATH_STACK &&
               offsetof(Thread, tcp_bytes_at) == THREAD_TCP_BYTES_AT &&
-              offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN);
+              offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN &&
+              offsetof(Thread, direct_wait_array) == THREAD_DIRECT_WAIT_ARRAY &&
+              offsetof(Thread, direct_wait_room) == THREAD_DIRECT_WAIT_ROOM);
 static_assert(offsetof(Thread, note.is_in_entry) == THREAD_IS_IN_ENTRY &&
               sizeof(guest::Note) == sizeof(long));
 static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK &&

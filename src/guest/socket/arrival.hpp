@@ -31,14 +31,19 @@ inline void stamp_end(const Socket& socket) {
   own.state.fetch_or(channel::Tenancy::kHasEnded);
 }
 
-// The tick at which the peer did so, rounded up, or 0.
+inline constexpr uint64_t kUnstampedEnd = UINT64_MAX;
+
+// The tick at which the peer did so, rounded up. kUnstampedEnd if it is known to have been killed, or else 0.
 inline uint64_t peers_end(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return socket.peer_ended_at;
   if (!channel::Tail{socket.incoming(*slot).tail.load()}.sealed() || socket.mapping->joins_two_kernels)
     return 0;
   const channel::Tenancy& peers = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
-  if ((peers.state.load() & channel::Tenancy::kHasEnded) == 0) return 0;
+  if ((peers.state.load() & channel::Tenancy::kHasEnded) == 0) {
+    const uint32_t header = socket.mapping->shared->header.state.load();
+    return (header & channel::Header::died(1 - socket.side)) != 0 ? kUnstampedEnd : 0;
+  }
   const uint32_t stamp = peers.ended_at.load();
   const uint64_t soon = (to_counter(ticks_now()) >> kEndStampShift) + 1;
   return from_counter((soon + 1 - static_cast<uint32_t>(soon - stamp)) << kEndStampShift);

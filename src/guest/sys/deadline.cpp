@@ -128,4 +128,12 @@ int64_t time_since(uint64_t ticks) {
   return passed <= 0 ? 0 : static_cast<int64_t>(static_cast<__uint128_t>(passed) * rate >> kRateShift);
 }
 
+// The rate is too low by up to two parts in kPrecision.
+uint64_t ticks_ago(int64_t nanoseconds) {
+  const uint64_t microseconds = std::max<int64_t>(nanoseconds, 0) / kMicrosecond;
+  const uint64_t ticks = microseconds * ((kMicrosecond << kRateShift) / (present_rate() + 1));
+  const uint64_t now = ticks_now();
+  return now - std::min(now, ticks - 2 * ticks / kPrecision);
+}
+
 }  // namespace nearwire::guest

@@ -13,6 +13,8 @@ void start_clock();
 // milliseconds old, this is right to two parts in a thousand, and makes about one system call a second. Time
 // from before a restore on another machine does not count.
 int64_t time_since(uint64_t ticks);
+// What `ticks_now` gave so long ago, or a little more.
+uint64_t ticks_ago(int64_t nanoseconds);
 
 // The entry notes the bare counter. A reading that lies ahead was another machine's.
 inline uint64_t start_of_direct_wait(const Thread& thread) {

@@ -110,6 +110,9 @@ struct alignas(64) Thread {
   // The signals' alternate stack, as it was when one last came.
   uintptr_t alternate_stack;
   size_t alternate_size;
+  // Two arguments of its last epoll wait, which the entry writes before it chooses the path.
+  const void* volatile direct_wait_array;
+  volatile uint64_t direct_wait_room;
   FaultSignals faults;
   const Call* volatile slow_call;  // the current one, if it can be evicted
   uint64_t wait_began;             // `ticks_now` as its slow call, or the timeout of any call, last began

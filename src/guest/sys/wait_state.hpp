@@ -199,10 +199,13 @@ struct HomeState {
   uint32_t turns;        // since it last told the agent
 };
 
+struct SavedArray;
+
 // For wait/event_buffer.hpp. The next thread to have the record keeps it.
 struct EventMemory {
   void* start;
   size_t bytes;
+  SavedArray* saved_array;
 };
 
 struct WaitState {

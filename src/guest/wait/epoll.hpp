@@ -11,8 +11,8 @@
 // A set with none of the guest's is on the direct path, unless it must hear of a channel's end: epoll_wait
 // goes straight to the kernel. Any other set is mixed. A wait on a mixed set takes the marks in its channels'
 // doorbells, puts the marked sockets' watches on the ready list in the order in which their bytes arrived,
-// and reports that list before the kernel's events. So its cost follows the ready connections, and not the
-// open ones.
+// and reports that list before the kernel's events. A peer's end of file takes its place on that list by its
+// own time. So a wait's cost follows the ready connections, and not the open ones.
 //
 //   epoll_ctl.cpp   the program's changes to a set
 //   watches.cpp     how a watch changes state

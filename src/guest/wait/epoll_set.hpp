@@ -39,7 +39,6 @@ struct alignas(64) EpollSet : File {
   uint64_t scanned_at;       // the tick at which the doorbells were last looked at
   uint64_t kernel_asked_at;  // likewise
   SetUsers* shared;          // * null until another process may hold it
-  uint32_t turns;            // how often the program's set has been asked
   uint32_t batches;          // of the kernel's events
   uint16_t scanned_count;
   uint16_t unscanned_count;
@@ -49,6 +48,7 @@ struct alignas(64) EpollSet : File {
   Atomic<bool> has_news;     // a watch was listed since the list was last walked. A spinner reads it unlocked
   bool is_unsorted;          // the end of the ready list is out of order
   bool kernel_is_due;        // the kernel probably has events
+  bool kernel_went_last;     // its last events had one that was for no watch of the guest's
   bool is_mixed;             // *
   bool has_process_bell;     // *
   bool is_evicting;          // see set_bells.cpp

@@ -135,7 +135,6 @@ class Wait {
     const long rings = report_ready_list(set_, {array + kernels, array + kernel_.capacity()});
     const auto count = static_cast<uint32_t>(kernels + std::max(rings, 0L));
     if (kernels > 0 && rings > 0) put_first(array, kernels, count);
-    if (kernel_.has_end() && count > 1) put_ends_in_order(set_, {array, count});
     return count > 0 ? count : rings;
   }
 
@@ -237,13 +236,15 @@ long finish_direct_wait(const Call& call, long result, Thread& thread) {
   leave_short_path(call, thread);
   const int64_t timeout = timeout_of(call);
   if (result <= 0 || timeout < 0) return result;
-  const long finished =
-      wait_with_kernel(call, thread, Deadline(timeout, start_of_direct_wait(thread)), result);
-  if (finished != kPass) return finished;
+  long count = wait_with_kernel(call, thread, Deadline(timeout, start_of_direct_wait(thread)), result);
   auto* const events = pointer<epoll_event>(call.arg[1]);
-  const auto is_bell = [](const epoll_event& event) { return Tag{event.data.u64}.is_ours(); };
-  const long kept = std::remove_if(events, events + result, is_bell) - events;
-  return kept > 0 ? kept : -EINTR;
+  if (count == kPass) {
+    const auto is_bell = [](const epoll_event& event) { return Tag{event.data.u64}.is_ours(); };
+    const long kept = std::remove_if(events, events + result, is_bell) - events;
+    count = kept > 0 ? kept : -EINTR;
+  }
+  restore_direct_array(thread, events, std::max(count, 0L), result);
+  return count;
 }
 
 }  // namespace nearwire::guest

@@ -21,4 +21,10 @@ class EventBuffer {
 // Copies the kernel's events to the program's array, and returns how many it took.
 uint32_t deliver_events(EpollSet& set, std::span<const epoll_event> events, epoll_event* array);
 
+// A wait on the direct path has given the kernel the program's array. So whoever is about to make its set
+// mixed first saves that array, after `sync_notes`. The wait then restores the entries that it has taken out,
+// with no lock held.
+[[gnu::cold]] void save_direct_arrays(const EpollSet& set);
+[[gnu::cold]] void restore_direct_array(Thread& thread, epoll_event* array, size_t from, size_t to);
+
 }  // namespace nearwire::guest

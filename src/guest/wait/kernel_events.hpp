@@ -4,7 +4,6 @@
 #include "guest/link/hang_up.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/cold_turn.hpp"
-#include "guest/wait/end_order.hpp"
 #include "guest/wait/event_buffer.hpp"
 #include "guest/wait/masked_sleep.hpp"
 #include "guest/wait/set_sleep.hpp"
@@ -23,24 +22,21 @@ class KernelEvents {
   [[nodiscard]] uint32_t count() const { return count_; }
   // Whether the kernel may have had more than it could give.
   [[nodiscard]] bool was_cut_short() const { return was_cut_short_; }
-  // Whether it has reported a socket for end_order.hpp.
-  [[nodiscard]] bool has_end() const { return has_end_; }
 
   // There must be none in the array yet. Returns how many entries the kernel gave, or an error.
   long ask(int64_t timeout) {
     set_.kernel_is_due = was_cut_short_ = has_heard_eviction_ = false;
-    ++set_.turns;
     long result = 0;
-    // Bells take up entries, so there may be more behind them. But once the program has an event of the
-    // kernel's, asking again could repeat it.
+    // Bells and ends take up entries, so there may be more behind them. But once the program has an event of
+    // the kernel's, asking again could repeat it.
     for (uint32_t round = 0; round <= kMaxMappings; ++round, timeout = 0) {
-      bells_filled_it_ = false;
+      may_hide_more_ = false;
       const int place = place_to_sleep(set_);
       const long received = place == kInside   ? ask_programs_set(timeout, true)
                             : place == kBeside ? ask_from_beside(timeout)
                                                : ask_apart(timeout);
       result = received < 0 ? received : result + received;
-      if (received < 0 || !bells_filled_it_ || count_ > 0) break;
+      if (received < 0 || !may_hide_more_ || count_ > 0) break;
     }
     set_.kernel_asked_at = ticks_now();
     return result;
@@ -52,6 +48,7 @@ class KernelEvents {
     ++set_.batches;
     uint32_t kept = 0;
     uint32_t bells = 0;
+    uint32_t ends = 0;
     RungBells rung;  // heard last, since that may let go of the lock
     for (epoll_event event : std::span(entries, received)) {
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
@@ -62,13 +59,16 @@ class KernelEvents {
           was_cut_short_ = false;
         ++bells;
       } else {
-        has_end_ = has_end_ || has_stamped_end(set_, event.data.u64);
-        if (!absorb(set_, event, set_.suspects_removed != suspects_removed_)) entries[kept++] = event;
+        const Absorbed absorbed = absorb(set_, event, set_.suspects_removed != suspects_removed_);
+        if (absorbed == Absorbed::kNo) entries[kept++] = event;
+        if (absorbed == Absorbed::kAsEnd) ++ends;
       }
     }
+    if (ends > 0) sort_ready_list(set_, 0);
+    set_.kernel_went_last = kept > 0;
     count_ = kept > 0 ? deliver_events(set_, {entries, kept}, array()) : 0;
     set_.kernel_is_due |= bells < received;
-    bells_filled_it_ = was_cut_short_ && bells > 0;
+    may_hide_more_ = was_cut_short_ && bells + ends > 0;
     if (set_.unscanned_count > 0) rung.hear(set_);
     if (set_.is_evicting) end_eviction_if_done(set_);
     return count_ > 0 || kept == 0;
@@ -106,7 +106,7 @@ class KernelEvents {
     set_.lock.lock();
     if (count < 0) return set_.bells_apart != apart && count != -EINTR ? 1 : count;
     const long result = bells.hear(set_, count) ? ask_programs_set(0, false) : 0;
-    bells_filled_it_ |= count == std::ssize(bells.fired);
+    may_hide_more_ |= count == std::ssize(bells.fired);
     return result < 0 ? result : count;
   }
 
@@ -134,8 +134,9 @@ class KernelEvents {
 
   long ask_programs_set(int64_t timeout, bool unlocks) {
     // Listed watches keep half of the array, so that neither source starves the other. They take turns at an
-    // array of one.
-    const uint32_t room = capacity() - count_listed((capacity() + set_.turns % 2) / 2);
+    // array of one, where the kernel has used its turn only if its event was none of theirs.
+    const bool is_lists_turn = std::exchange(set_.kernel_went_last, false);
+    const uint32_t room = capacity() - count_listed((capacity() + (is_lists_turn ? 1 : 0)) / 2);
     if (room == 0) return set_.kernel_is_due = true, 0;
     const int epoll = set_.descriptor;
     const std::span entries = buffer_.stand_in_for({array(), room}, set_, thread_);
@@ -165,8 +166,7 @@ class KernelEvents {
       0;  // the set's count when the kernel was asked. A direct call does not know it
   bool was_cut_short_ = false;
   bool has_heard_eviction_ = false;  // in this `ask`
-  bool bells_filled_it_ = false;
-  bool has_end_ = false;
+  bool may_hide_more_ = false;
   EventBuffer buffer_;
 };
 

@@ -2,8 +2,10 @@
 
 #include <climits>
 
+#include "guest/socket/arrival.hpp"
 #include "guest/socket/progress.hpp"
 #include "guest/socket/warming.hpp"
+#include "guest/wait/watches.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -235,6 +237,32 @@ bool claims(Watch& watch, uint32_t events) {
   return rest == 0;
 }
 
+// When the peer's FIN came at the latest, or 0. The kernel dates the last segment, to a tick of its clock.
+uint64_t time_of_fin(const Socket& socket) {
+  constexpr int64_t kLongestTick = 10 * kMillisecond;
+  tcp_info info{};
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);
+  const bool has_fin = static_cast<TcpState>(info.tcpi_state) == TcpState::kCloseWait;
+  return has_fin ? ticks_ago(info.tcpi_last_ack_recv * kMillisecond - kLongestTick) : 0;
+}
+
+// The kernel's events have no time, and are found after any ring bytes. But a peer that closes stamps its
+// slot. One that is killed leaves its ring running, until the agent hears of that.
+[[gnu::noinline]] bool list_for_end(Watch& watch) {
+  const Socket* socket = socket_of(watch);
+  if (socket == nullptr) return false;
+  channel::Slot* slot = socket->slot.load();
+  uint64_t ended_at = peers_end(*socket);
+  if (ended_at == 0 && (slot == nullptr || !is_running(socket->incoming(*slot)))) return false;
+  if (ended_at == 0 || ended_at == kUnstampedEnd) ended_at = time_of_fin(*socket);
+  watch.has_heard_end = ended_at != 0 || slot == nullptr;
+  if (ended_at == 0) return false;
+  ended_at = std::min(ended_at, watch.is_listed ? watch.ready_at : ticks_now());
+  unlist(watch);
+  append(watch, ended_at);
+  return true;
+}
+
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
@@ -270,11 +298,11 @@ bool claims(Watch& watch, uint32_t events) {
 }
 
 // Only what was listed since the last look at the doorbells can be out of order.
-[[gnu::hot]] void sort_ready_list(EpollSet& set) {
+[[gnu::hot]] void sort_ready_list(EpollSet& set, uint64_t from) {
   set.is_unsorted = false;
   Watch* before = set.last_ready;
   uint32_t count = 0;
-  for (; before != nullptr && before->ready_at >= set.scanned_at; before = before->previous_ready) ++count;
+  for (; before != nullptr && before->ready_at >= from; before = before->previous_ready) ++count;
   if (count < 2) return;
   Watch*& first = before != nullptr ? before->next_ready : set.first_ready;
   Watch* rest = first;
@@ -317,15 +345,17 @@ bool claims(Watch& watch, uint32_t events) {
   return false;
 }
 
-[[gnu::hot]] bool absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
+[[gnu::hot]] Absorbed absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
   Watch* found = set.by_data.chain_of(event.data.u64);
   for (; found != nullptr && found->is_guests; found = found->by_data.next) {
     if (found->data == event.data.u64 && claims(*found, event.events)) break;
   }
-  if (found == nullptr || !found->is_guests)
-    return (event.events & kAlwaysReported) != 0 && is_outdated(set, event, has_lost_suspect);
+  if (found == nullptr || !found->is_guests) {
+    const bool is_void = (event.events & kAlwaysReported) != 0 && is_outdated(set, event, has_lost_suspect);
+    return is_void ? Absorbed::kYes : Absorbed::kNo;
+  }
   Watch& watch = *found;
-  if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return true;
+  if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return Absorbed::kYes;
   const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);
   watch.heard = was_exact && (event.events & ~watch.kernel_events) == 0 ? event.events : 0;
   watch.heard_in = set.batches;
@@ -338,8 +368,9 @@ bool claims(Watch& watch, uint32_t events) {
   // A one-shot is armed again only if it turns out to have nothing to report.
   if ((watch.events & EPOLLONESHOT) == 0) align_kernel(watch);
   watch.has_edge = true;
+  const bool is_end = (event.events & ~kWritable) != 0 && !watch.has_heard_end && list_for_end(watch);
   list(watch);
-  return true;
+  return is_end ? Absorbed::kAsEnd : Absorbed::kYes;
 }
 
 void spread(File& file, News news, const EpollSet* awake, uint64_t now) {

@@ -38,7 +38,8 @@ void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now)
 // The same for every word of one doorbell.
 void take_marks(EpollSet& set, Mapping& mapping, uint64_t now);
 
-void sort_ready_list(EpollSet& set);
+// Only the last watches, which became ready at `from` or later, may be out of order.
+void sort_ready_list(EpollSet& set, uint64_t from);
 
 // Looks at the doorbells. What was stamped after `now` is not reported before the next look, which may find
 // older news in a doorbell that this one had already passed.
@@ -47,7 +48,7 @@ inline void scan_doorbells(EpollSet& set, uint64_t now) {
   const ScannedWord* marked = set.words;
   while (marked != end && marked->marks->load() == 0) ++marked;
   if (marked != end) take_marks(set, {marked, end}, now);
-  if (set.is_unsorted) sort_ready_list(set);
+  if (set.is_unsorted) sort_ready_list(set, set.scanned_at);
   // The other channels were last heard when the kernel was asked.
   set.scanned_at =
       std::max(set.scanned_at, set.unscanned_count > 0 ? std::min(now, set.kernel_asked_at) : now);
@@ -64,10 +65,15 @@ inline bool has_reportable(EpollSet& set) {
   return false;
 }
 
+enum class Absorbed : uint8_t {
+  kNo,
+  kYes,
+  kAsEnd,  // the watch is listed by the time of its peer's end, so the whole list needs sorting
+};
 // Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch. Also
 // takes or corrects one that a hand-back has caused. `has_lost_suspect` says that the watch of such a socket
 // has gone since the kernel was asked.
-bool absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect);
+Absorbed absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect);
 
 // With the file's watches_lock, and no set's.
 

@@ -21,6 +21,7 @@
 #include "guest/link/sleep.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/standard_numbers.hpp"
+#include "guest/wait/event_buffer.hpp"
 #include "guest/wait/scanning.hpp"
 
 namespace nearwire::guest {
@@ -167,9 +168,10 @@ bool make_mixed(EpollSet& set) {
   const bool was_direct = set.path == Path::kDirect;
   const bool must_move = (set.is_seen_outside || set.has_one_shots) && set.bells_apart < 0;
   if (set.is_mixed && set.has_process_bell && !must_move) return true;
-  set.is_mixed = true;
+  const bool was_mixed = std::exchange(set.is_mixed, true);
   set_path(set, Path::kSet);
   if (was_direct) sync_notes();
+  if (!was_mixed && is_noted(set.descriptor, Use::kWaits)) save_direct_arrays(set);
   const bool has_bells =
       make_process_bell() >= 0 && (!must_move || move_bells_apart(set)) && add_process_bell(set);
   if (!has_bells) bells_are_scarce.store(true);

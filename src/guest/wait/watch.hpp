@@ -50,6 +50,7 @@ struct alignas(128) Watch {
     kRemoved,  // by the program, though the kernel may not know that yet
   } shot;
   uint16_t heard;          // the mask that the kernel last gave, or 0 if that cannot be trusted
+  bool has_heard_end;      // of its socket's stream
   bool tells_once;         // its file tells of an event only to the first poll
   uint32_t kernel_events;  // as the kernel has them. 0 if it will report nothing
   int descriptor;

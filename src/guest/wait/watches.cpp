@@ -1,6 +1,7 @@
 #include "guest/wait/watches.hpp"
 
 #include "guest/link/mailbox.hpp"
+#include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/wait/ready_list.hpp"
@@ -202,7 +203,11 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   // The kernel cannot be made to raise the edge for such a registration.
   const bool owes_edge = was_guests && watch.has_edge && is_edge_triggered(watch) &&
                          ((watch.events & EPOLLEXCLUSIVE) != 0 || !is_named(watch));
-  make_guests(watch, (hears || knows_more || hides_errors || owes_edge) && watch.shot != Shot::kUnknown);
+  // Only the ready list can put its peer's end before other sockets' later bytes.
+  const bool owes_end = was_guests && (watch.has_heard_end ? watch.has_edge : peers_end(socket) != 0) &&
+                        watch.set->shared == nullptr && watch.set->has_process_bell;
+  make_guests(watch,
+              (hears || knows_more || hides_errors || owes_edge || owes_end) && watch.shot != Shot::kUnknown);
   note_hearing(watch, hears && (watch.events & EPOLLONESHOT) == 0 && watch.kernel_events != 0);
   if (!watch.is_guests) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: An `epoll_wait` can change entries of its array past the count that it returns, if another thread gives the set its first ring during that wait.
-# Harm: results
-# Rank: 45
-# Why: A wait on a set with no rings is the program's own call, with the program's array.
+# Status: fixed
 """A thread waits on a set that has no rings. Another adds a socket on rings, whose peer then answers. The wait returns one
 event, and has changed a second entry.
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: epoll can report ring bytes ahead of another connection's earlier end of file, if that peer was killed or the array has no room for both.
-# Harm: results
-# Rank: 25
-# Why: The kernel does not say when a FIN came.
+# Status: fixed
 """One connection ends, and another then gets ring bytes. The kernel reports the end first. Here the bytes come first, if the
 peer was killed, and also in a wait that takes one event.
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: When hundreds of connections end and others then get ring bytes, one epoll wait reports some of those ends after the bytes.
-# Harm: results
-# Rank: 25
-# Why: A wait limits the time that it spends on sorting.
+# Status: fixed
 """200 clients close, and then 200 others write. One epoll_wait with room for all must report the ends first.
 
 `control` has ten of each.
