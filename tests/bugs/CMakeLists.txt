@@ -9,3 +9,4 @@ cmake_language(EVAL CODE "${commands}")
 set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/scripts.cmake)
 
 add_test(NAME known_faults_page COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/known_faults.py --check)
+add_pytest(bugs_runner test_runner.py)

@@ -32,6 +32,8 @@ class Script:
     seconds: int = 600
     needs: tuple = ()
     boot: str = ""
+    ringless: str = ""
+    prints: str = ""
 
     @property
     def name(self):

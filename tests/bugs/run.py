@@ -23,9 +23,10 @@ from emulator import run_on_debians_kernel  # noqa: E402
 from harness import BUILD, NEARWIRE, Process, raise_descriptor_limit, sole_use_of  # noqa: E402
 from releases import RELEASES, build_of  # noqa: E402
 from rig.evidence import VARIABLE, new_mark, print_evidence  # noqa: E402
-from rig.verdict import BUG_SHOWS, MISSED, RIGHT  # noqa: E402
+from rig.verdict import BUG_SHOWS, MISSED, NO_RINGS, RIGHT  # noqa: E402
 
 MOST_MISSES = 15
+WITNESS = [sys.executable, "-S", str(headers.HERE / "ring_witness.py")]
 
 
 def variables_for(script, folder):
@@ -68,7 +69,7 @@ def run_emulated(script, command, variables):
     return run_on_debians_kernel(*command, timeout=script.seconds, boot_options=script.boot, **cores)
 
 
-def run(script, arguments):
+def run(script, arguments, needs_rings):
     """Returns the script's exit status."""
     with tempfile.TemporaryDirectory(prefix="nearwire-test-", ignore_cleanup_errors=True) as name:
         folder = Path(name)
@@ -79,11 +80,12 @@ def run(script, arguments):
         for package in "rig", "scenarios":
             shutil.copytree(SUPPORT / package, copy / package)
         runner = run_emulated if "debian-kernel" in script.needs else run_here
-        return runner(script, [copy / script.path.name, *arguments], variables_for(script, folder))
+        command = [*WITNESS * needs_rings, copy / script.path.name, *arguments]
+        return runner(script, command, variables_for(script, folder))
 
 
-def run_until_triggered(script, arguments):
-    statuses = (run(script, arguments) for _ in range(MOST_MISSES))
+def run_until_triggered(*how):
+    statuses = (run(*how) for _ in range(MOST_MISSES))
     return next((status for status in statuses if status != MISSED), MISSED)
 
 
@@ -99,8 +101,11 @@ def main(name, *arguments):
     if not must_show:
         os.environ.update(new_mark())
     runs = 1 if arguments else script.runs
+    needs_rings = not (script.is_open or arguments or script.ringless)
     for attempt in range(max(script.tries, 1) if must_show else runs):
-        status = run_until_triggered(script, arguments)
+        status = run_until_triggered(script, arguments, needs_rings)
+        if status == NO_RINGS:
+            return "no ring carried a byte, so it has shown nothing. See `Ringless` in tests/bugs/README.md"
         if status not in (RIGHT, BUG_SHOWS):
             return f"the script reached no verdict: it ended with {status}"
         if status == BUG_SHOWS:

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """`vm add` takes a discovered VM over, and keeps its tenant or empties it. After a removal, the next `vm add` loses the
 first, and discovery undoes the second.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A VM of a named tenant gains an address, and the operator runs `vm add` for it as the manual says. With no --tenant,
 that moves it out of its tenant, so its connections leave their rings and lose their crash errors.
 

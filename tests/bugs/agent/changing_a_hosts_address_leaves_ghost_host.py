@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """Each host's `fleet.listen` moves to its second address, by a change of the file and a reload. The old addresses stay in the
 fleet as hosts, and each host answers the pings to its own ghost. So it no longer sees when its link is queued: 100 ordinary
 uploads into it make it judge a living host, and reset an idle connection.

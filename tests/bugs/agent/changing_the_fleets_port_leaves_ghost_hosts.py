@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The fleet's port is changed host by host, and each old endpoint stays in the fleet as a host."""
 
 import os

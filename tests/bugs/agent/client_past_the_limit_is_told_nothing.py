@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """With 256 idle clients on the control socket, the agent hangs up on the next without a word, and the command says
 that no agent answers. It also hangs up so on a request that is too long.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A seeded walk gives every command in every state of a VM, on a host that is alone and on one of a fleet. After each,
 the agent must list what a small model says, and the VM's connection must work. After a death that the model counts, its
 partner must get an error.

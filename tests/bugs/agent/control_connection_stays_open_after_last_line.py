@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A client sends a request with no newline, and shuts down for writing. The agent answers, but closes the connection only at
 its idle limit of 60 s.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """agent.toml is a link whose target has gone. A reload succeeds, and drops every setting.
 
 `control` keeps the target.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The machine has an agent of its own, and a lab named `default`. `agent drain` succeeds, and leaves the machine's
 agent as it was. It does so even once the lab's agents have gone.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 # Runs: 30
 """/run/nearwire, with the state folder and the store, is deleted under a running agent. Its worker is then killed.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A discovered VM's crash is reported, and its next run starts in the same namespace. Discovery does not register that,
 so the report of its crash resets nothing.
 

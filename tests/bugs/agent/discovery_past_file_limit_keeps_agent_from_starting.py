@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """Discovery finds more namespaces than the agent's hard limit on open files allows. The agent fails to start, although
 it could serve some.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """`vm add` for a VM's next run is refused, since its namespace is another agent's. The running VM has been removed all the
 same.
 

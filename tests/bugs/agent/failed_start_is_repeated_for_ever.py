@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 # Needs: debian-kernel
 """An agent's port for metrics is in use, while somebody holds the kernel's lock on links. Its worker has begun to make
 a network namespace, and so cannot finish exiting. The supervisor takes it for killed, and starts others for ever.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A discovered VM is cut off and reported as crashed, and its next run starts on another host. A program in the old
 namespace then tries to connect. Discovery takes that for a next run, which claims the address from the real one.
 So does a reload.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """`doctor` passes a host whose agent has not taken up the file's fleet.listen. And a reload takes up an address that the
 host lacks, after which the agent can send nothing, and takes the other hosts for dead.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """Another program has filled /run. One VM departs and arrives a thousand times, so the records do not grow. Each
 departure must be confirmed, and the next worker must know of the last.
 

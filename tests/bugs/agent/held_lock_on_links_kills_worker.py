@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 # Needs: debian-kernel
 """Somebody holds the kernel's lock on links while discovery lists a VM's addresses. The supervisor takes the waiting
 worker for hung, and kills it. That lock is the whole machine's, so this runs in the emulator.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 # Needs: debian-kernel
 """While the worker waits for the kernel's lock on links, the supervisor spares it, but tells systemd nothing. So the
 unit's watchdog kills both after 10 s.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """Three running hosts with VMs are joined in a fleet as the manual says: write [fleet], and reload. The
 fleet then has a fourth host that does not exist, and `doctor` says that its agent does not answer. With the
 argument `port`, the fleet's port is changed host by host instead, which leaves three such hosts, even after

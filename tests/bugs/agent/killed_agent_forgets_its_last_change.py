@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """An agent confirms two changes in a row, and is killed. The next one has only the state folder in common with it: it
 has a new /run, as in a container that is made anew, or it knows the folder by another path. It must know both changes.
 

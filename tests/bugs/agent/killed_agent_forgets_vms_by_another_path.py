@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """An agent with a departed VM and a switch is killed, and the next one gets the same state folder, but by another
 path, as /var/run is for /run. It must know both, or it would put the VM on rings in the middle of its migration.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """An agent runs in a container that has its state folder as a volume, and a /run of its own. It has a departed VM and
 a switch. The container is killed and made anew. The next agent must know both.
 

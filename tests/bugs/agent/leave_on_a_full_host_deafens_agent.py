@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """Discovery has registered 400 VMs of 16 addresses each. `agent leave` and its undoing each keep the agent's main thread
 for many seconds, in which commands and hand-backs fail. The measure is that thread's CPU time.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """`agent tcp` with 4,000 long names makes a request that is too long, and says after 5 s that no agent answers.
 
 Control: 5,000 short ones, which the agent itself refuses.

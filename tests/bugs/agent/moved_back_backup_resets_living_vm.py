@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The state folder is copied with `cp -a`. A VM then migrates away and back, so that it has a new --pid. Later the
 agent is stopped, the copy is moved into place with `mv`, and the agent is started. It takes the VM for crashed, and
 resets the healthy connections of its programs. It knows a restored pulse only by its time of change, which `mv` keeps.

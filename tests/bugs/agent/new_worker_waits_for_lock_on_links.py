@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 # Needs: debian-kernel
 """The agent's worker is killed while somebody holds the kernel's lock on links. The next one makes a network namespace
 for its bells, which needs that lock, and serves nobody until it has it.

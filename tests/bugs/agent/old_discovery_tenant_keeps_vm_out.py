@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Nobody ever passes `--tenant`. The orchestrator only tells the agent of db's process. All VMs are shut down, the
 setting changes from blue to green, and they start again in new namespaces.
 

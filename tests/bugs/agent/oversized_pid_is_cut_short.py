@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """control.sock is said to refuse oversized numbers. It takes a `pid` of 2^32 + P as the unrelated process
 P, whose end then counts as the VM's crash. It also takes `"bytes": 2^64 - 1` as "default", and
 `"incarnation": -1` as 2^64 - 1.

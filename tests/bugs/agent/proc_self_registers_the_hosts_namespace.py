@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A hook inside a VM's namespace runs `vm add web --netns /proc/self/ns/net`. It succeeds, and `vm list`
 shows the VM's addresses. But the agent has registered the HOST's namespace under that name and tenant, so
 the VM never gets rings or crash errors, and the host's own programs are served as that VM.

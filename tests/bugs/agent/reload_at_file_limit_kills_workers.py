@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It needs channels, which it checks, and no bytes in them.
 """The agent has a low hard limit on open files, and more programs under Nearwire than it has sessions for. A new worker
 runs out of files while it looks into them, and ends. So does each after it.
 

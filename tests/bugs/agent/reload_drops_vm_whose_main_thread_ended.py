@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A VM is registered as /proc/PID/ns/net, as Docker's containers are. That process ends its main thread, and a reload takes
 the VM for dead.
 

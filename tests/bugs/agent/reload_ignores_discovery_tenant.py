@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """`discovery.tenant` is changed and `agent reload` succeeds, but the namespaces that were already
 discovered keep the old tenant, through restarts too. Those found later get the new one, so the two kinds
 never share rings nor hear of each other's crashes.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A discovered VM migrates as the manual says, and its old namespace has not been deleted yet. A reload of the source's
 agent registers that namespace again, which takes the address from the VM on its new host. When that VM crashes, its
 partner gets no error.

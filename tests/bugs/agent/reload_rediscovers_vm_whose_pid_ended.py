@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A VM's `--pid` ends, and its next run gets its address. A reload discovers the old namespace again.
 
 `control` has no reload.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A VM with many idle programs is removed after a reload, and runs on. The agent keeps a file open for each program, which
 no limit counts. After a few such VMs it has no file left, and `vm add` fails.
 

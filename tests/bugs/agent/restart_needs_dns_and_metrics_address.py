@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """An agent listens at names. While they cannot be looked up and the metrics' address has gone, it is restarted. It does
 not come back, so nothing on its host is paired or reported.
 

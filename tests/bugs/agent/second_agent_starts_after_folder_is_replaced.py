@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A running agent's state folder is replaced. A second agent then starts there, and takes the first one's commands.
 
 `control` leaves the folder alone.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """`--set 'tcp.vms=["db"]'`, the value as the manual and agent.toml write it, is accepted with no warning,
 and keeps a VM named ["db"] on TCP. So db, which must never use shared memory, does. Likewise `--set
 'discovery.tenant="a"'` keeps the quotes.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """A killed agent holds its folder's lock until its descriptors are closed. If that takes over a second, the next agent
 refuses to start. The script holds the lock in its place.
 

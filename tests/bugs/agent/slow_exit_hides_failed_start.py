@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The first worker fails, and cannot be reaped at once. The supervisor takes it for a killed one, and starts workers for
 ever where it should end with an error. Here a tracer holds the dead worker, as a thread that is stuck in the kernel would.
 

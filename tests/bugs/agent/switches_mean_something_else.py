@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """`tcp.vms = ["db, cache"]` is accepted as one name, so neither VM stays on TCP. `tcp.ports = ["80:8080"]`, as a user
 of Docker writes a published port, is accepted as 8,001 ports.
 

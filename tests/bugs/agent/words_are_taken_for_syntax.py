@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The command line's library takes a VM named [ab] for a list and one named ++ for the end of a subcommand. It takes
 the word after --tenant= for the tenant, and reads --incarnation 010 as eight.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`nearwire agent leave` removes every VM, and is promised to last until it is undone or the machine
 restarts. After a reload, or any replacement of the worker, each running container is registered again.
 

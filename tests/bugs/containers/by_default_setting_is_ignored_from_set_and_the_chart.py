@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The agent runs with --set containers.by_default=false, which is what the chart makes of `settings:
 {containers.by_default: false}`. It is accepted, and containers that did not ask are still put under
 Nearwire.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator adds a namespace as the VM `shop`, and runs a container there. Its checkpoint must make that VM depart
 first, whether or not CRIU then works here, and the VM must be present afterwards.
 

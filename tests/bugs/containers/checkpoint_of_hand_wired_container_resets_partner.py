@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator wires a container, and adds it with `--pid`. Its checkpoint must not count as a crash. A stand-in for runc
 ends the container, as a dump does.
 

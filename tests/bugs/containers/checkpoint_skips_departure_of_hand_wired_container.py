@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container with nearwire/tenant starts with --network none. The operator gives it a link and adds it as `shop`.
 Its checkpoint must make that VM depart first, whether or not CRIU then works here. `control`: it has no annotation."""
 from rig.box import CONTROL, NEARWIRE, WRAPPER, main, run

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The agent is stopped for a moment, as in `systemctl restart nearwire` or a rollout, and meanwhile a running
 container is disconnected from its CNI network. The restarted agent restores the VM from state.json although its enrolment has
 gone, and keeps it and its address even after the container is removed (K17). The next container there is refused, and when

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`podman network reload`, which operators run after each reload of the firewall, keeps a container's
 address and its connections. With the CNI plugin chained, the connections to that running container are
 reset.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 # Needs: quiet
 """`podman network disconnect`, and at once `connect` with the same address, keep a container's connections on plain
 TCP. With the plugin chained they are reset.

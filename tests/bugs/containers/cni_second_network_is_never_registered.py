@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container is on two CNI networks, each with the plugin chained. ADD succeeds for both, even with
 `required`, but only one address is registered. On the other network its connections stay on TCP, and when
 the container is killed its partner there gets no error.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 # Needs: quiet, links
 """A server's container is stopped and started again, which takes two seconds. A client dials in the gap,
 half a second after the stop. Under runc its SYN is repeated and it connects. Under nearwire-runc its

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The agent runs throughout, and its state folder is put back from a backup that is older than a container (with
 the argument `emptied`, the folder is only emptied). A7 says that nothing needs doing unless the supervisor is
 lost too, and the agent does keep the VM. But the runtime finds no file under containers/, so at the container's end it

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container in a lasting namespace is deleted while the agent is stopped. Its VM stays, and the namespace's next
 container runs under its name and tenant.
 

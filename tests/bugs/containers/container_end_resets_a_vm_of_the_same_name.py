@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A namespace is registered with `nearwire vm add db`. A container that is also named db starts while the
 agent is stopped, so it gets no number after its name. When that container later ends, the agent takes the
 namespace for dead: it resets the healthy connections to it, and drops it from `vm list`.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator's VM `old` had /run/netns/slot. That namespace is deleted and made anew with another address, and a
 container starts there. It must be registered, or it has no rings and its death is not reported.
 

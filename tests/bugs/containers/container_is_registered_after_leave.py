@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`nearwire agent leave` is to last until it is undone. A container that starts afterwards is registered all the same.
 
 `control` starts it before the command.

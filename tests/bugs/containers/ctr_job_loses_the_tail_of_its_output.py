@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """Under `ctr run --rm --cni`, a job writes 2 MB to a reader that takes 500 kB a second, closes, and exits
 with 0. With runc its kernel goes on sending, since a namespace lasts until its sockets are done, and the
 reader gets every byte and an end of file. With nearwire-runc the reader gets a part and then ECONNRESET.

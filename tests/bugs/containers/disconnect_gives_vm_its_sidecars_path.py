@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """With the CNI plugin, db loses a second network while a sidecar runs, and the sidecar then ends. The agent never was away.
 db departs, and `vm arrive db` must call that off. `reload`: a reload must leave it departed.
 `control`: the sidecar ends before the disconnect."""

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`podman network disconnect` takes an address from a running container, but the agent keeps it for that VM.
 The next container that podman gives the address is refused ("belongs to old"), with a line on the standard error
 of `podman run`. It is not registered, even after the old container has been removed. When it is killed with

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The runtime is driven as Docker drives it: a container's link is removed only after its `delete`, and its name is
 only in Docker's own folder. A container with a sidecar in its network is killed with bytes left to send. The runtime
 finds the sidecar alive with the address, and reports nothing, so the partner's read never ends. Nor does the VM have the

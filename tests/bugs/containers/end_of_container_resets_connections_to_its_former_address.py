@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`podman network disconnect` frees a container's address, and a second container is given it. When the
 first container later stops, the agent resets the healthy connections to the second one.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """An image has a non-root USER and an entry point of mode 0744 that root owns (`chmod u+x`). Under
 containerd it starts, because runc still has the container's CAP_DAC_OVERRIDE when it executes it. Under
 nearwire-runc it fails with 126.

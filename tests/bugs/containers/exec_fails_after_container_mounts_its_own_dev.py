@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container with CAP_SYS_ADMIN mounts a /dev of its own, as entry points that start udev do. That hides
 /dev/nearwire. The wrapper trusts config.json and does not look: `podman exec` of a static or Go program then fails to
 start, since it is run by a launcher that is not there, and each dynamic one prints the linker's complaint (K2, K3). Health

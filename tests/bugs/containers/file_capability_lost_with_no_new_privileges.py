@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A non-root container whose program has a file capability (setcap cap_net_bind_service=+ep) and which runs
 with no-new-privileges binds port 53 under runc, and gets EACCES under nearwire-runc. That is `ctr run`'s
 default, and Kubernetes' allowPrivilegeEscalation: false with capabilities.add: [NET_BIND_SERVICE], as

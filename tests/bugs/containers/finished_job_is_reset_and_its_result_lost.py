@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A job sends 50,000 bytes, sees them all acknowledged, closes, and exits with 0. Its bytes and its FIN
 wait in the kernel of a stock HAProxy, whose one backend is slow. 0.1 s after the job's container ends, the
 agent resets that cleanly closed connection. HAProxy sees an error and drops most of the bytes. Under runc

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container joins a second network while the state folder's disk is full, and then leaves its first. Its connection on
 the second network is reset.
 

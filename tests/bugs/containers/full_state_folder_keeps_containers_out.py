@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The state folder's disk is full. The agent works on, and takes `vm add`, but no container that starts is registered. When
 one is killed, its partner's read never ends.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """With runc, `podman run -d` and `podman exec -d` of a command that the image lacks fail with 127 or 125
 and a message. With nearwire-runc both exit with 0, as if it had started, so a deployment script goes on. A
 script with no #! line, which runc refuses, is run by /bin/sh.

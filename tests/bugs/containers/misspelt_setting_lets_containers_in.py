@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator keeps containers out, but misspells the setting, so the file is refused. The containers that start now are
 put under Nearwire with no message.
 

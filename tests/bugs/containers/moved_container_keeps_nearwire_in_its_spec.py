@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """After a move, podman has the runtime's changes in the container's lasting description. So `podman commit` keeps
 LD_PRELOAD, a restart needs the first host's files, and it ignores `containers.by_default = false`.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`nearwire/name` gives a VM its name. On a network that chains the CNI plugin it is ignored with no warning, so `tcp.vms`
 and the `vm` commands do not find the VM.
 

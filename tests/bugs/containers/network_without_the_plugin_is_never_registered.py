@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container under nearwire-runc starts on two networks, and only one of them chains the plugin. The plugin enrols first, and
 the runtime's enrolment then brings no address. So the container is not "registered with the addresses that it has when it starts" (K8):
 the other network stays on TCP, and a partner there never hears of its crash (F1). That partner is in the same tenant.

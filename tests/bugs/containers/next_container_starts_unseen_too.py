@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container in a lasting namespace is deleted, and the next one started, while the agent is stopped. The agent then
 keeps the first one's name and tenant.
 

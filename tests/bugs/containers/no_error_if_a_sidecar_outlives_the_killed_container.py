@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container is killed while a second one shares its network (--network container:sender). Podman removes
 the link with the first, before its last bytes and its FIN have left. The partner's blocked read gets no
 error for as long as the sidecar runs, and the dead container stays in `vm list`.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A switch keeps `db` on TCP. A second container asks for that name too, gets `db-2`, and uses rings.
 
 `control` starts no container before it.

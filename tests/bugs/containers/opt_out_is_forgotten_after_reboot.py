@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The agent has `--set containers.by_default=false`. A reboot empties /run, and a container that starts before the agent is
 put under Nearwire.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """An agent gets its settings by --set, as the chart's does. `doctor` ignores them. Once the state folder has been
 emptied so does the runtime, which then puts containers under Nearwire against `containers.by_default`.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container whose root is on a read-only file system, and which has a folder bound at /dev, runs under
 runc. Under nearwire-runc it is not created: "mkdir .../.nearwire: read-only file system". It should run on
 TCP.

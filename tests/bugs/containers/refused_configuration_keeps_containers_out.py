@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator saves agent.toml with a mistake. The reload refuses it and keeps the old settings, but each container that
 starts now is left out of Nearwire for its whole life. When one is killed, its partner's read never ends.
 

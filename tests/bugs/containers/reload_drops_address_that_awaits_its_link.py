@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator gives a container a further address by `vm add`, before any link has it. A reload drops that address.
 
 `control` gives a link the address first.

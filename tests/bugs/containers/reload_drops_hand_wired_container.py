@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container with nearwire/tenant starts with --network none. The operator gives it a link and does `vm add`.
 A reload of the agent silently removes the VM. `control`: no reload. `disabled`: it has a network and nearwire/enabled=false."""
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container with nearwire/tenant starts with --network none. The operator adds it with --address before it is wired, as
 `vm add` advises for a namespace with no address yet. A reload in between silently removes the VM for good, although "vm add
 overrides a container's tenant and addresses for as long as it keeps its network namespace" (runtimes.md).

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container ends while its sidecar runs on, and its address goes to a VM on another host. A reload of the first host's
 agent registers the ended container again, and then reports its death. So the living VM counts as dead. When it does
 crash, its partner gets no error. With the argument `pause`, the VM is paused during the reload, and is reset.

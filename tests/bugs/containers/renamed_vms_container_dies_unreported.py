@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator takes the container web out by `vm remove`, and adds it again as `shop`. It is then killed while its FIN
 waits behind a slow reader's window. The reader must get an error, and the VM must go.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The setting `tcp.vms` names the container db, which is restarted as Docker does it while its sidecar runs on. It comes
 back as the VM db-2, although no VM has the name db, and its connections use shared memory.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container with no nearwire/enabled is restored on a host that keeps containers out.
 
 `control` starts it there anew.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container under Nearwire joins the network of one that is not (--network container:main). Main is
 restarted, and gets its address again in a new namespace. When the old sidecar is stopped, as it must be to
 rejoin, the agent takes main for dead and resets the healthy connections to it.

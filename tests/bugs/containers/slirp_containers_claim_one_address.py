@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """Under slirp4netns every container has the address 10.0.2.100, which nobody else sees. The first such container
 claims it. So the second is not registered, and neither is a container that really has that address on a bridge.
 

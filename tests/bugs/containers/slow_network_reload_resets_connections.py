@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """`podman network reload` resets a running container's connections if over 1.4 s pass between its DEL and its
 ADD. Here a plugin of the chain takes 3 s before it makes the link again.
 

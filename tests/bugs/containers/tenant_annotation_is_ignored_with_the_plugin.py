@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Two containers name different tenants with nearwire/tenant, on a CNI network that chains the plugin. The plugin's
 enrolment comes first, and Enrolments::enrol drops the runtime's tenant with no word. They share memory (K7, T6).
 

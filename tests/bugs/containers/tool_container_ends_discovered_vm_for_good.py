@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """Discovery is on, and has found the namespace shop. A short-lived container that names a tenant and is not under
 Nearwire runs there, and is deleted. The namespace must be a VM again, as it is after any other container's visit.
 

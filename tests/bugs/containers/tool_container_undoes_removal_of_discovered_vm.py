@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """Discovery has found shop, and the operator takes it out by `vm remove`. docs/configuration.md: the next reload registers it
 again. A short-lived container that names a tenant and is not under Nearwire runs there. shop must stay out.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A container in a lasting namespace is deleted during `agent leave`. The undo registers it again, and the namespace's
 next container runs under its name and tenant.
 

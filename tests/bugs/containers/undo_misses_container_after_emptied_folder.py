@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """A leave lasts until `--undo`. The agent still has the container's enrolments, but never writes them back, and
 is_still_attached (src/agent/daemon/containers.cpp) refuses a runtime's enrolment whose path is not under /proc.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how containers start, are registered and end, which needs no ring.
 """The operator keeps containers out, with an editor that saves UTF-16 or ends lines with CR alone. The file is refused, and
 the containers that start now are put under Nearwire with no message.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """Servers exit on 2 MB while their readers are off their bridges: one reader is on another host, one on the same, and one
 behind a published port. The servers' agent then stops for 2 s. Each reader must get all of it and an end of file.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """Two connected VMs of one tenant both migrate by docs/migration.md, with no --tenant. One then crashes. Its partner
 must get an error.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server, which is its VM's --pid, writes 2 MB, closes and exits with 0. Its namespace stays, and its
 kernel is delivering the rest to a client that reads steadily. After 1 s the agent resets the client, which
 loses the bytes that TCP delivers.

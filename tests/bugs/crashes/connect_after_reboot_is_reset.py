@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A host crashes and boots again. Seconds later a client dials one of its VMs, which has yet to be started again. The
 client's agent is reloaded meanwhile, and resets the `connect`, although that never called the dead VM. TCP's repeated SYN
 would reach the next one.

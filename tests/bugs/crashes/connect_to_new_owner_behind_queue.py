@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes, and is running and registered again 0.55 s later. A client dials it then, while a burst
 fills the queue into the client's host for 2.4 s. TCP connects once the queue has drained, but the agent
 aborts the `connect`.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A container has its host's own tenant by default, so it never hears of a crash on another host. Here it is
 connected to two containers there by their addresses, and to one by a published port. One container crashes, and

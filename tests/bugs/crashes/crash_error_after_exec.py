@@ -12,6 +12,7 @@ import socket
 import time
 
 from rig.roles import CONTROL, NotSetUp, expect, hear, nw, run, start
+from rig.warming import rounds_onto_rings
 
 
 def role(what, *a):
@@ -23,7 +24,7 @@ def role(what, *a):
             c.sendall(d)
     if what == "partner":
         c = socket.create_connection((a[0], 7000))
-        for _ in range(300):
+        for _ in rounds_onto_rings(c, 300):
             c.sendall(b"x")
             c.recv(1)
             time.sleep(0.001)

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A container crashes while its host's agent is stopped. The next agent announces that before it has restored the
 container, and so denies that any connection was its. A client with the default tenant gets no error.

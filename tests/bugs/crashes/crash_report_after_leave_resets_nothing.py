@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes after `agent leave`. `vm remove --crashed` succeeds, and its partner on another host gets no error.
 
 `control` has no leave.

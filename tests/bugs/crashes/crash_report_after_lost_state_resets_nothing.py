@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """An agent has started afresh, and a VM with no `--pid` crashes before it is added again. `vm remove --crashed` succeeds,
 and its partner on another host gets no error.
 

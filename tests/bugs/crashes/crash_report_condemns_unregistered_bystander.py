@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """An agent has started afresh, and hears of another VM's crash. A healthy VM that has yet to be added again answers the
 doubts. When it is paused later, its partner is reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM without --pid crashes, and its namespace is cleaned up, while the agent is restarting. The
 orchestrator's `vm remove --crashed` waits for the agent, as documented, and succeeds. But nothing is reset,
 and the VM's partners wait for ever. With the argument `reload` the agent is never stopped: it is only

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes while its agent is stopped, and its next run starts in the same namespace. The orchestrator's
 `vm remove --crashed` and `vm add` get through once the agent is back. The agent has spared the next run's sockets by
 their processes' ages, but the report of the crash then resets every socket in the namespace.

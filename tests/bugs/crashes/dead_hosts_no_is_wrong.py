@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A VM crashes, and its host wrongly denies a connection, so a client with the default tenant gets no error. One waits to be
 accepted. One's listener has TCP_DEFER_ACCEPT. One's VM loses its namespace while the agent is away, as another VM dies.

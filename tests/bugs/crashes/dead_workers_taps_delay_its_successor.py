@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet, links
 """A host crashes, and the partner's worker is killed or reloaded just before its verdict. That worker had a tap in
 each of its 80 VMs. Its successor waited while the kernel closed them one by one, and the error came after over 2 s.

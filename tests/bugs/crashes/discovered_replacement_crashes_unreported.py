@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """With discovery on, a namespace is replaced: the new one is given the address a moment before the old one
 is deleted. `vm list` shows the address, and connections use rings. But when the new VM crashes, `vm remove
 --crashed` succeeds and resets nothing, so its partner waits for ever.

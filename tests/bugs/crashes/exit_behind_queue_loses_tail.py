@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server has written 2 MB to each of two readers that are not reading yet, and exits. A queue of 0.5 s stands in front of
 its host, or of theirs. The readers are reset before the answers of its kernel can come.
 

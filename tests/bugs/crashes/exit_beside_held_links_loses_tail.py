@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server exits on 2 MB while its reader is cut off for 3 s, and while somebody holds the kernel's lock on links. The
 reader must get all of it. The real lock is the whole machine's, so a slow `getifaddrs` in the agents stands for it.
 

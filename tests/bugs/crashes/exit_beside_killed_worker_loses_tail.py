@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A server exits on 2 MB while its reader loses every packet for 0.7 s. The worker of the server's host is killed as
 soon as it has stored that end. The server's VM drops pings, as if the worker had not yet sent one. The next worker

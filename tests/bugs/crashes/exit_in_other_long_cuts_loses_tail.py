@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """Servers exit on 2 MB just as their readers are taken off their bridges for 3 s: over IPv6, on a host with no fleet, behind
 a published port, and with only the FIN left. Each reader must get all of it and an end of file. One more server then leaves

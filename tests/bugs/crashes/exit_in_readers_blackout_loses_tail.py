@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A reader has departed, and its link is down. Its peer, which has written 2 MB and closed, exits just then. Its kernel has
 the rest to deliver, but the reader is reset.
 

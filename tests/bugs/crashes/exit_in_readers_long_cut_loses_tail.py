@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server exits on 2 MB just as its reader's VM loses every packet for 3 s, with its carrier up. The stream is cut short.
 
 `control`: the server's VM has no --pid.

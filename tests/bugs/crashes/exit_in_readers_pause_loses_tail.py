@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """Two readers are paused, with their links down and no `vm depart`. Their peer writes 2 MB to each, closes and exits. Its
 kernel has the rest to deliver, but the readers are reset. A third lacks only the FIN, and gets an error in its place.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A container behind a published port crashes while others of its host stop, 80 ms apart. The error of a client with the
 default tenant waits until they have all stopped.

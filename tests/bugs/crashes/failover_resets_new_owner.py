@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A host crashes. 3 s later a standby VM on another host takes its floating address, clients connect, and
 `vm add` reports the changed addresses 0.1 s later. Every idle connection to the living new owner is then
 reset. No agent is frozen or restarted.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A VM crashes, and its host's agent announces that and is stopped before it is asked which connections the VM had. A client
 with the default tenant gets no error. An agent of release 0.3.0 does not reply either.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server has taken a dead VM's address. A client connects, all that it sends after its SYN is lost for a while, and its agent is
 reloaded. The agent's keepalives go on after the loss, and the server's kernel then refuses the client's bytes for seconds.
 This shows on Linux 6.15 and later.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A container is killed while it streams to a client with the default tenant, and its link is removed 0.3 s later, as an
 engine does. Its kernel has sent something after the death, so the socket is never asked, and the reader hangs.
 

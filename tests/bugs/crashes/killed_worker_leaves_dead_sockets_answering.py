@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """Two frozen VMs with 3,000 connections each crash in turn: one by a report, and one by the end of its process. Each time
 the worker is killed as soon as it has stored the death, while it resets the dead VM's sockets. Before the next worker
 starts, a new program connects from the dead VM's namespace. The old connections must all end, and the new one must not.

@@ -13,6 +13,7 @@ import time
 
 from rig.pair import outcome
 from rig.roles import CONTROL, NW, expect, hear, nw, run, start, tell
+from rig.warming import rounds_onto_rings
 
 
 def role(what, *a):
@@ -28,7 +29,7 @@ def role(what, *a):
         time.sleep(100)
     if what == "partner":
         c = socket.create_connection((a[0], 7000))
-        for _ in range(300):
+        for _ in rounds_onto_rings(c, 300):
             c.sendall(b"x")
             c.recv(1)
             time.sleep(0.001)

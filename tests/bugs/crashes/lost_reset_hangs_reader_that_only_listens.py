@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A client has connected and waits for the server to speak first. The server resets the connection while the client
 migrates, and that reset is lost. The client's socket has had only the SYN-ACK, so its agent never asks about it.
 

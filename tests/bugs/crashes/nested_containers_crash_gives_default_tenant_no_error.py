@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A VM passes a port on to a container inside it, and crashes. Its host finds no such socket, and denies that the connection
 was the VM's. A client with the default tenant gets no error.

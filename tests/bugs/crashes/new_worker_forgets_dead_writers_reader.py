@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """A VM's process ends in a download, and its kernel goes on delivering. The reader's agent is stopped, and a VM with
 a firewall takes the address. The next agent takes the reader's socket for one of the new VM's, and its keepalives are

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server with twelve link-local addresses crashes. A client on another host has a connection to each.
 
 Control: it has six.

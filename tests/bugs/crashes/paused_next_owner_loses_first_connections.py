@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes while its partner's agent is frozen, and a new VM takes the address. The partner connects to that.
 The agent wakes to the news of the death, and the new VM is then registered and paused. Its connection is reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes, and a machine that no agent knows takes its address. A VM connects to that machine. Its agent is
 reloaded, and the machine is paused for a while. Plain TCP keeps the connection, and the agent resets it.
 

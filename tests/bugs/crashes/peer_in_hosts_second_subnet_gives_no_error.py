@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """The fleet has one subnet and the VMs another, in which the client's host has an address too. The server crashes.
 
 Control: the host has no such address.

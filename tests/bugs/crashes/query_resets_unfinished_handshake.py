@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server has taken a dead VM's address. A client connects, and all that it sends after its SYN is lost for a while.
 Its agent is reloaded and asks the server's, which finds no socket yet. The connection is reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A server exits, and its kernel delivers 2 MB to a slow reader. Then a queue of 2 s fills at once, in front of the server's
 host or of the reader's. The stream is cut short, though both hosts are heard all the while.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes. Its client gets the error and dials again at once. The VM is back after 2.5 s, and TCP's
 repeated SYN would reach it, but the agent aborts the new `connect` at 1.6 s. It means to spare a socket
 that "never called the dead VM".

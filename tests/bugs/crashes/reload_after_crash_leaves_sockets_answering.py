@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A frozen VM with 4,000 connections is reported with `vm remove --crashed`, and the agent is reloaded just after
 that has succeeded. The old worker exits while it is still resetting the dead VM's sockets, and the new one does not
 take that up. The kernel answers for the rest, so their partners never get an error, even after a second report.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """While two readers' VM is paused, their peer on another host aborts one connection. It closes the other behind some last bytes, which
 its kernel soon gives up. Neither reader may wait for ever, as both do on plain TCP, and a third connection must go on.
 """

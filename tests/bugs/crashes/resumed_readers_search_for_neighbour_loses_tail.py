@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A container behind a published port exits, and its kernel delivers 2 MB to a slow reader, which is paused meanwhile. The reader's
 kernel asks for its neighbour just before the pause ends, and asks again a good second later. The stream is cut short by then.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM's process ends while its server lives on, and the agent is stopped within 3 ms. A client then connects to that
 server. The next agent must leave the new connection alone.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes, and later a machine without Nearwire gets its address. That machine has an ordinary
 stateful firewall that drops pings, and keeps an idle connection to a VM. A reload of that VM's agent resets
 the healthy connection.

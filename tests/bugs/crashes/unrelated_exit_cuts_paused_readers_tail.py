@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A container behind a published port exits, and its kernel delivers 2 MB to a slow reader with the default tenant. The reader
 is paused for 3 s, and another container of the server's host ends meanwhile. The stream is cut short.
 

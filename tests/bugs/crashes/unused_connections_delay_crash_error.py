@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM with 4,000 connections that have carried no byte crashes. A VM whose firewall drops stray packets takes its
 address at once. That one's agent is asked about each connection, and starts a thread for each question, which makes the
 last error up to twice as late. The verdict rests on the number of threads, since the time depends on the machine.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes and restarts while its host's agent is stopped for 2 s, and its `vm add` waits for the
 agent. Idle connections that clients made to the restarted VM meanwhile are reset when the agent returns.
 

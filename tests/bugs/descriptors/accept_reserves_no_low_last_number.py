@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A server at its limit closes one old, low descriptor, and a thread blocks in accept. A second later another thread's dup takes
 that number, where the kernel gives the dup EMFILE. A second after that a client calls, and the accept gives EMFILE.
 Control: the closed descriptor is a high one."""

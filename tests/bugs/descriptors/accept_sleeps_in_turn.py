@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A server passes its listener over a Unix socket, as at a graceful upgrade, and goes on accepting in a thread beside the receiver.
 The receiver can take a connection between that thread's poll and its accept, which then sleeps within the listener's turn. The
 server's other calls on the listener must still return, and its handler for a signal must still run.

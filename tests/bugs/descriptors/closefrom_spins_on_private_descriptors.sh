@@ -9,7 +9,7 @@
 # `control` allows close_range, and leaves out the loop.
 set -u
 nw=${NEARWIRE:?the path of the nearwire command}
-export NEARWIRE_LAB=${NEARWIRE_LAB:-closefrom}
+export NEARWIRE_LAB=${NEARWIRE_LAB:-closefrom} NEARWIRE_EAGER=wait
 control=0
 [ "${1:-}" = control ] && control=1
 work=$(mktemp -d) && chmod 755 "$work" && cd "$work" || exit 2
@@ -38,6 +38,7 @@ cat >server.c <<'END'
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dirent.h>
+#include <linux/tcp.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -64,8 +65,13 @@ int main(int count, char **words) {
     return 2;
   int server = accept(listener, 0, 0);
   char byte = 0;
-  for (int round = 0; round < 3000; round++)
+  for (int round = 0; round < 3000; round++) {
+    struct tcp_info before, after;
+    getsockopt(client, IPPROTO_TCP, TCP_INFO, &before, &(socklen_t){sizeof before});
     write(client, &byte, 1), read(server, &byte, 1), write(server, &byte, 1), read(client, &byte, 1), usleep(100);
+    getsockopt(client, IPPROTO_TCP, TCP_INFO, &after, &(socklen_t){sizeof after});
+    if (getenv("LD_PRELOAD") && round >= 2970 && after.tcpi_data_segs_in != before.tcpi_data_segs_in) usleep(100000);
+  }
   if (!strcmp(words[1], "spawn")) {
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A pool of threads accepts on one listener. Those that lose the race for a connection sleep on the guest's copy of the listener.
 The program must still get every number under its limit from dup2.
 

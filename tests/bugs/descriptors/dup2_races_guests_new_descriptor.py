@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The race is for the library's own descriptors, which come before any ring.
 """One thread has dup2 take a high number just as the guest makes a descriptor there for another. The guest then uses the
 program's file, and closes it. Or the dup2 gives EBUSY, because accepting threads keep coming back to that number.
 

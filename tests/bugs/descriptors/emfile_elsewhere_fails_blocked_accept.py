@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A thread that has lost the race for a connection is blocked in accept, and another stays at the limit of descriptors for a
 moment. No client calls, and yet the accept gives EMFILE.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The race is in a process's first offer, and each may end before it has rings.
 """One thread only reads and writes a connection, and so makes no descriptor on TCP. Another reopens its log as many programs do:
 close(2), then open(), which must give 2. The guest's own sockets and files take the lowest number for a moment, so the log gets
 another number, and descriptor 2 is the guest's and then closed. (B6)

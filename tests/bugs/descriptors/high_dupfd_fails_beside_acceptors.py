@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """32 threads wait in accept. The program has ten files open, and puts two descriptors at 1,000 and up.
 
 `control` puts them at 900 and up.

@@ -10,11 +10,15 @@ from rig.c_client import run
 
 run(r"""
 import java.net.*;
+import java.nio.file.*;
 public class Client {
+  static boolean awaitsChannel() throws Exception {
+    return System.getenv("LD_PRELOAD") != null && !Files.readString(Path.of("/proc/self/maps")).contains("nearwire-channel");
+  }
   static Socket dial(String host, int rounds) throws Exception {
     Socket s = new Socket(host, 7000);
     s.setTcpNoDelay(true);
-    for (int i = 0; i < rounds; ++i) { s.getOutputStream().write('x'); s.getInputStream().read(); if (i % 30 == 29) Thread.sleep(5); }
+    for (int i = 0; i < rounds; ++i) { s.getOutputStream().write('x'); s.getInputStream().read(); if (i % 30 == 29) Thread.sleep(5); if (i >= 540 && i < 570 && awaitsChannel()) Thread.sleep(200); }
     return s;
   }
   public static void main(String[] a) throws Exception {

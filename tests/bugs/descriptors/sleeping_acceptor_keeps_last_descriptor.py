@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A thread that has lost the race for a connection sleeps on the guest's copy of the listener, and the program gets EMFILE
 one descriptor early.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A thread is blocked in accept while another takes the last descriptors. A client then calls, and the accept gives EMFILE.
 The kernel's had reserved a number.
 

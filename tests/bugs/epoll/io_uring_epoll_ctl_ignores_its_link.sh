@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It has no socket.
 #
 # A program links an io_uring request to an IORING_OP_EPOLL_CTL, so that the epoll set changes only once
 # that request has succeeded. Under Nearwire the set changes at once: before the request has finished, and

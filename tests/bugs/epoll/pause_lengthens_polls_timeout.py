@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It has a listener and no connection.
 """A poll of 4 s on a listener and a pipe is stopped until its time is over. It then sleeps for all that it had left.
 
 `control` polls the pipe alone.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the library does to a process and its children, with or without rings.
 """A program's mount table changes, and it runs a command that inherits its descriptor of that table. Its own poll then misses the change.
 
 `control` runs no command.

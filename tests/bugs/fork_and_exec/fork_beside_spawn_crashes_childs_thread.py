@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the library does to a process and its children, with or without rings.
 """If one thread forks while another is in posix_spawn, system or popen, a thread that the child starts can
 die of SIGSEGV.
 

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks what the library does to a process and its children, with or without rings.
+# Prints: every peer got its end of file
 #
 # One thread closes lingering connections, while another forks workers. Each worker closes every descriptor at once.
 #
@@ -54,5 +56,4 @@ END
 gcc -w -pthread -DCONTROL=$control server.c -o server || exit 2
 seconds=120
 compare ./server
-[[ $expected == every* ]] || exit 2
 exit $result

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks what the library does to a process and its children, with or without rings.
 #
 # A single-threaded program reserves addresses, frees a page in the middle, forks, and then frees or remaps
 # the whole range, as it may on Linux, where fork maps nothing. Under Nearwire its next fork dies of

@@ -10,6 +10,7 @@ from rig.c_client import run
 
 run(r"""
 import asyncio, multiprocessing, queue, socket, sys, threading, time
+from rig.warming import rounds_onto_rings
 def read(s, answers):
     try:
         while data := s.recv(1): answers.put(data)
@@ -20,7 +21,7 @@ def worker(inherited):
         s, answers = socket.create_connection((sys.argv[1], 7000), timeout=5), queue.Queue()
         reader = threading.Thread(target=read, args=(s, answers), daemon=True)
         reader.start()
-        for index in range(60):
+        for index in rounds_onto_rings(s, 60):
             time.sleep(0.003)
             began = time.time()
             s.send(b"x"), answers.get()

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the library does to a process and its children, with or without rings.
 """A dynamic musl program, as on Alpine, dies of SIGSEGV when a detached thread ends. It needs no socket.
 
 musl unmaps such a thread's stack, which holds its storage too, and then calls exit. The entry looked there for the thread's record.

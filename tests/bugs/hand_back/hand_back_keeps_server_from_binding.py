@@ -9,7 +9,7 @@ bytes before the socket is passed, so there is no hand-back.
 import collections
 import socket
 
-from rig.pair import CONTROL, End, nw, outcome, run, warm
+from rig.pair import CONTROL, End, nw, outcome, run, warm_onto_rings
 
 stop = []
 
@@ -31,7 +31,7 @@ def main():
     for _ in range(10):
         client(f"c = socket.create_connection(({nw('lab', 'addr', 'vm0')!r}, 7000))\n0")
         server("c = l.accept()[0]\n0")
-        warm(client, server)
+        warm_onto_rings(client, server)
         client("c.send(b'request')")
         CONTROL and server("c.recv(7)")
         server("socket.send_fds(a, [b'.'], [c.fileno()])")

@@ -16,6 +16,7 @@ import sys
 import time
 
 from rig.roles import CONTROL, NW, expect, nw, run, start
+from rig.warming import rounds_onto_rings
 
 
 def role(what, *a):
@@ -31,7 +32,7 @@ def role(what, *a):
     if what == "reader":
         mine, theirs = socket.socketpair()
         c = socket.create_connection((a[0], 7000))
-        for _ in range(300):
+        for _ in rounds_onto_rings(c, 300):
             c.sendall(b"x")
             c.recv(1)
             time.sleep(0.001)

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """Any unprivileged user keeps its VM's migration from ever ending.
 
 `vm depart` frees the abstract address @nearwire-agent in the VM. A process of the user `nobody` binds it.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """Any user can lock the state folder, and the agent then cannot start, or its list of containers, and then no container
 starts or ends.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The tenant red once had a VM `db` on host 2, which was stopped and removed. Another `db`, which has never had a
 tenant, migrates there. `vm add` would refuse it red and warn, but `vm arrive` puts it in red.
 

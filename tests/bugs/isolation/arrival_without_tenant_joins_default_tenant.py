@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """A VM of the tenant red migrates, and `vm arrive` has no --tenant. It must not join the VMs that have
 none, since the fleet knows that this run of it has another. A second `arrive` with the tenant puts that right.
 

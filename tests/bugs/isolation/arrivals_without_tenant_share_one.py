@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A VM of the tenant red and one of blue migrate to the same host, and `vm arrive` has no --tenant.
 
 `control` gives it.

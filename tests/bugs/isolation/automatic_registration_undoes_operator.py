@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """`vm add` gives a container a tenant and one more address, or `vm remove` takes it out. Each later registration by its
 runtime, or from its files, undoes that.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container has its tenant from `vm add`, and is checkpointed after `agent leave`. Another host restores it in the
 common tenant.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container with `nearwire/tenant` ends up in its network's tenant if it starts while the agent is away, or if its only
 network is replaced by another.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container starts during a leave, and gets a tenant by `vm add`. After a restart it is in the default tenant.
 
 `annotation` has the tenant there, and none in the command. `control` has no leave.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container names a tenant, but has no VM for a while: it restarts with no network, a sidecar ends while it has none,
 or it is not under Nearwire. The plugin or a sidecar then registers its namespace in the common tenant.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Containers of real engines restart, get sidecars, are renamed and are restored. Each must have the tenant that was declared
 for it. If that is not known it must be alone, and a stranger must never get it.
 

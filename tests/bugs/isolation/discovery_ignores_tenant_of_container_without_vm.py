@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Discovery is on. A container that names a tenant starts in a discovered namespace, which gets its address afterwards.
 It must not stay in discovery's tenant, whether or not an agent ran at its start.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Two containers start with --network none, one with nearwire/tenant=red and one with blue. The operator links them and
 runs `vm add NAME --netns ...`, whose --tenant defaults to "the one that it has". Both land in the empty tenant, and
 share memory. `control`: the same commands, for containers that had a network at their start.

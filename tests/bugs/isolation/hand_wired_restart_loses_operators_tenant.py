@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The container db names the tenant red, has --network none, and is wired by hand. The operator overrides its tenant with
 `vm add db --tenant green`. It restarts, is wired again, and is added by `vm add db`. The override must outlast that.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Podman gives a container its image's annotations, and the runtime takes them for the operator's. So an image chooses
 its tenant and name, passes for a pod, or keeps the operator's tenant from taking effect.
 

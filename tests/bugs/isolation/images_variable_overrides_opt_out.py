@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """The operator has set `containers.by_default = false`. An image that sets NEARWIRE_ENABLED=true is put under Nearwire all
 the same. The operator's own variable must still count.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """As restart_after_neighbour_loses_operators_tenant, but the agent is restarting while db joins its neighbour.
 
 `control` keeps the agent running.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """After `agent leave` and its undoing, `vm add` puts a VM in the empty tenant, and discovery in its own.
 
 `control` has no leave.

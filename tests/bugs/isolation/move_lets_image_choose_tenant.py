@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """An image names a tenant, which is ignored. Its container moves to a host whose copy of the image lacks the annotation,
 as after `podman save`. There it is in that tenant.
 

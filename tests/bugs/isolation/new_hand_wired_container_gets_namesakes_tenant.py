@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A --network none container db is wired by hand and gets the tenant red by `vm add`. It is deleted. A new container db
 names blue, is wired, and is added by a plain `vm add`. It must not be in red.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 # Needs: quiet
 """After the worker's death, one busy process keeps every VM of the host without an agent for 3 s.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container that names red starts in a lasting namespace, which gets its address afterwards and is added by a plain
 `vm add`. That container is deleted. The next one there names blue, and must be in blue.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A pod's container db names the tenant red, and the operator gives the pod red too, or the default, by `vm add`. That must
 outlast the pod's restart, whichever member starts first.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The only container of a Podman pod names a tenant. The pod's infra container has started first, and names none.
 
 `control` runs the containers in no pod.

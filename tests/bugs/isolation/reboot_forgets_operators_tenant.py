@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """`vm add --tenant` isolates a container and the host, and `tenant set` a namespace. After a reboot, each is back in the common tenant.
 A reboot here ends the containers, empties /run/nearwire and changes the boot's id.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The operator's VM shop is in the empty tenant. A container that names blue runs in it, and is told that it shares
 shop's tenant. The VM's process ends, and the same `vm add` registers its next run. It must have the tenant that it had.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """After `vm remove`, a repeated ADD, a new network, an undone leave or a service's start registers the VM again. The last
 also undoes the addresses that the operator has given the host.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """The operator adds a namespace as `shop` with the tenant red, and runs a container there. Then comes `vm remove shop`.
 A reload registers the namespace again, under the container's name and in the host's default tenant.
 `control`: no reload. `wired`: the container came first, with --network none and no annotation, and a sidecar has joined it."""

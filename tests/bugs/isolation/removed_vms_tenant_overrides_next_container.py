@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A VM that was given a tenant by hand is removed, or a container with one is deleted. The next container in that
 namespace gets the tenant, in place of its own.
 

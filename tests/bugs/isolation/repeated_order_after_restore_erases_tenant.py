@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """db has the operator's tenant red. It is checkpointed and restored, the operator repeats `vm add --tenant red`, and it
 restarts. The tenant must outlast that.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The container db runs in a lasting namespace, and the operator gives it the tenant red by `vm add`. A second container
 joins that namespace. Both are stopped and started, the second one first. The tenant must outlast that.
 

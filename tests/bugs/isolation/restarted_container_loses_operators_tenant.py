@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """`vm add --tenant` isolates a container of Podman's. After a stop and a start it is back in the tenant that it had.
 
 `control` has no restart.

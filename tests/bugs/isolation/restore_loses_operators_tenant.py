@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A VM that `vm add --tenant` has isolated departs with images, and arrives from them on another host. It is in the empty
 tenant there.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Under containerd, a container `debug` is in db's network when the operator gives db the tenant red. It is deleted.
 A new `debug` then joins web, which is in the default tenant and must stay there.
 

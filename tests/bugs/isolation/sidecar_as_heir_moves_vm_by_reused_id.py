@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """Under containerd, `debug` is in db's network when the operator gives db red, and is deleted. A new `debug` joins web,
 which has the default tenant. web is restarted while debug runs. It must not be in red.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """`debug` is in a's network when the operator gives a red. A later `debug` has an unrelated namespace to itself,
 and must not be in red.
 

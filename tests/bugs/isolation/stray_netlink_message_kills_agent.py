@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It needs only that the agent examines a connection.
 """root in one VM ends the host's agent with one 36-byte message.
 
 The agent keeps netlink sockets inside each VM's network namespace, where the VM's root may send to them. It

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Each row gives a VM the tenant red, ends it, and starts another of that name with no tenant. Only `tenant set` may put
 that one in red. Otherwise it is alone, which is shown by a second row's VM, and never in the tenant that others have.
 

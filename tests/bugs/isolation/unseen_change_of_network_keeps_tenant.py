@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Two containers move to another tenant's network while the agent is away, and stay in the old tenant. The one that keeps
 its address cannot be told from old files, so it must share with neither.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """The operator adds the namespace db-1 as the VM `db-1`. A container `db` runs there and ends. `control`: it is called `job`."""
 
 from rig.box import CONTROL, NEARWIRE, main, run

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Prints: 1000 bytes, then a clean EOF
 #
 # A read() made by code that was generated at run time goes past the bytes in the ring, and reports a clean
 # end of file.

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: ran
 #
 # These run on plain TCP and die under Nearwire: a GCC AddressSanitizer build that defines
 # __asan_default_options; a static program that sets GS by `wrgsbase`; and a dynamic program that points FS

@@ -4,6 +4,7 @@
 # Harm: results
 # Rank: 2
 # Why: The kernel lets only a privileged process change its executable, and only once the old one is unmapped.
+# Prints: shown busy
 #
 # A static program runs under the loader. Another process finds the loader in its /proc/PID/exe, and may write to the
 # running program's file, where it should get ETXTBSY.

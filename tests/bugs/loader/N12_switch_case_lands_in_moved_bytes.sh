@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: bcdbcdbcdeabcd
 #
 # A C function whose switch picks the arguments for one inline `syscall` dies with SIGTRAP when it is built
 # by clang -O2.

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: Breakpoint 2, read 100 bytes
 #
 # A user of gdb wants a call's result, and so sets a breakpoint just after the `syscall`.
 #

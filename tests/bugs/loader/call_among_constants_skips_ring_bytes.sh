@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program calls a constant that its linker has put in the executable segment. A `syscall` there was not found, and read
 # past the ring's bytes. Each program runs twice, since the second run may use a saved list.

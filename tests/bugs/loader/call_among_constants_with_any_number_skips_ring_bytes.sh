@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program calls a constant that its linker has put in the executable segment. The `syscall` there gets its number in a
 # way that the search did not know, and reads past the ring's bytes.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program calls one of over 4 MiB of constants that its linker has put in the executable segment. So many were not
 # searched, and a `syscall` there read past the ring's bytes. Each program runs twice, since the second run may use a saved list.

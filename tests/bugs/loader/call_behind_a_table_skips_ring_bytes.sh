@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
+# Prints: 1000 bytes, then a clean EOF
 #
 # A program's hand-written read() follows a small table of constants in its text. The search takes the
 # `syscall` for data, so it is not redirected, and yet the process gets rings. The read goes past the bytes in

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program writes a `syscall` into its own code before its first thread or socket: after mprotect, through
 # /proc/self/mem, or once it has changed its user. That was not found, and read past the ring's bytes.

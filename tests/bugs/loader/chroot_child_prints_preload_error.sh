@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # A glibc program that is executed after chroot prints "ERROR: ld.so: object ... cannot be preloaded". Under
 # an inetd, where standard error is the connection, those bytes go into the TCP stream ahead of the

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # Before its first socket a program maps writable code, and PCRE or libffi then maps its own just below. The kernel
 # merges the two, and all of it passes for the generator's. The program's `syscall` there reads past the ring's bytes.

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: listen gave 0, and the code 42
 #
 # A program maps a file of cached code with room to grow, past the file's end, and touches only what the file
 # holds. Its first socket call kills it with SIGBUS, since the search for a `syscall` reads the whole mapping.

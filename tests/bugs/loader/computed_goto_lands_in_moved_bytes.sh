@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
+# Prints: 1000 bytes, then a clean EOF
 #
 # A computed goto takes its labels from a table of differences, as GCC's manual advises for shared libraries.
 # The rewriter does not see those landings, and redirects a `syscall` that one of them leads to. A read then

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # As copied_code_lands_in_another_stub, with a second thread.
 #

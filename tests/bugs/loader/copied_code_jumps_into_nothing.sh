@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Prints: the call returns 0
 #
 # A program copies its own position-independent code to a scratch mapping and runs it there, as programs do
 # that move their text to huge pages (they must run from elsewhere while the text is unmapped). If that code

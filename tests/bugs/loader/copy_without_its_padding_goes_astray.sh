@@ -4,6 +4,7 @@
 # Harm: bytes
 # Rank: 95
 # Why: A site with little room has a short jump to that padding, and a long one would cover the next instruction.
+# Prints: read 1
 #
 # The copy lies among `ret` instructions, so it returns without having read.
 #

@@ -4,6 +4,7 @@
 # Harm: bytes
 # Rank: 97
 # Why: Such a program leaves too little space below it for a jump whose every byte is a trap.
+# Prints: read 1
 #
 # As distant_sum_lands_in_moved_bytes, 20 MB into the program's code.
 #

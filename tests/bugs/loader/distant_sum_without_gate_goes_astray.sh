@@ -4,6 +4,7 @@
 # Harm: bytes
 # Rank: 98
 # Why: TCP would cure it, but a program that allocates 1 GB and links libgomp would lose its rings too.
+# Prints: read 1
 #
 # As distant_sum_lands_in_moved_bytes, with all the space below the program mapped.
 #

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: the heap grew by 3000 MB
 #
 # The program grows its heap to 3 GB and touches none of it.
 #

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Prints: 1000 bytes, then a clean EOF
 #
 # A program writes a read() stub into the middle of a fresh page, and makes the page executable. The search
 # takes the `syscall` for data, because zeros come before it. The read goes past the bytes in the ring, and

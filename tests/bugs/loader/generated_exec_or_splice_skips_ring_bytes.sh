@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 # Needs: debian-kernel, backstop
 #
 # Under the backstop, a program that wrote a `syscall` into its own executable memory kept its rings. An `execve` or a

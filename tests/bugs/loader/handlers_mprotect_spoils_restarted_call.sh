@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: read 0123\.
 #
 # A signal interrupts a read that the program makes by a `syscall` of its own, and the handler makes that code writable.
 # If the code gets its instructions back, those before the call run twice, and the read restarts with other arguments.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A switch or a computed goto leads straight to a `syscall`, in a form that the search did not know: another code model,
 # a very long table, a retpoline, or a function with no unwind table. The read passes the jump that redirects it, skips

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: \(exit status 0\)
 #
 # A program that is built with AddressSanitizer ends while a thread waits in accept, with its buffer's address in a
 # register. The guest has saved that register on its spare stack, where the sanitizer does not look. So the buffer

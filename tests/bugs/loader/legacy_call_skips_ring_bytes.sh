@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A 64-bit program reads its socket by `int $0x80`, which the search for calls did not know. That went past the ring's
 # bytes, and reported a clean end of file.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 # Needs: debian-kernel
 """Where AppArmor is active, as on Debian 12, starting Go or static programs near a pids limit makes fork
 fail.

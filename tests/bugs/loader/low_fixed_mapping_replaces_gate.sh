@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: read 100 bytes
 #
 # The program has no assembly of its own. It keeps a table of libc's functions, as SQLite does, and maps 2 MiB at
 # 0x10000, as an emulator does for the low memory of its guest. It blocks all signals, as worker threads do.

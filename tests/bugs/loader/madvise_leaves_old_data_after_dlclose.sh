@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: 0 bytes kept their old contents
 #
 # In a daemon that has dropped root, and has unloaded a library that holds system calls (libgomp here),
 # madvise(MADV_DONTNEED) on ordinary memory returns 0 and leaves the old data in it. Allocators such as

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: the hook ran posix_spawn: Success|the next field holds 1234
 #
 # A program that was linked against an older glibc gets the newest version of each function that the library
 # exports, not the one that it asked for. posix_spawn@GLIBC_2.2.5 (any build on glibc before 2.15) then

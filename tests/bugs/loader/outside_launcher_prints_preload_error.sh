@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # A static launcher does not get the loader, as under a seccomp filter that nobody has vouched for. It passed LD_PRELOAD
 # into a chroot, where the linker complains on standard error. So did a launcher with a filter that gave fexecve a

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # A program with no thread or socket runs a command by `pidfd_spawn` or `pidfd_spawnp`. The command must have the library.
 # They came with glibc 2.39, so a small library stands in for them. As glibc's do, they spawn by a call inside libc.

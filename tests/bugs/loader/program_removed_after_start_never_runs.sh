@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: 0 of 100 helpers failed +
 #
 # A parent starts a Go or static program and then removes its file, as programs do that unpack a helper into
 # a temporary folder. That is safe on Linux once Start() or posix_spawn has returned. Under Nearwire the

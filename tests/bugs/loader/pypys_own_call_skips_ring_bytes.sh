@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 # Needs: debian-kernel, backstop
 #
 # Under the backstop, a PyPy program that wrote a `syscall` into memory of its own kept its rings. It passed a socket

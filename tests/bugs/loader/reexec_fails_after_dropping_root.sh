@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: the worker runs as 65534
 #
 # A Go daemon that runs as root starts an unprivileged worker by executing /proc/self/exe. That fails with
 # EPERM once its file has been upgraded (replaced by a rename, as the manual advises), or if it lies in a

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: every answer was right
 #
 # A program loads and unloads plug-ins that hold a `syscall` of their own (as any built with rustix,
 # liburing or libgomp do), while other threads map ordinary files. Within seconds a plug-in jumps into the

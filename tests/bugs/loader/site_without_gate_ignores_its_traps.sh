@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: gave 1
 #
 # All the space below a program is mapped, so its exposed sites get no gates. With `sum`, distant code computes a jump
 # straight to a `syscall`. With `filter`, a sandbox allows `getppid` only from the address of its `syscall`.

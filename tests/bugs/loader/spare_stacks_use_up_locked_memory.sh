@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: [0-9]+ threads locked|locked [0-9]+ threads
 #
 # An unprivileged program with 40 small threads locks its memory, well within the usual limit of 8 MiB. Each
 # thread's spare stack of 128 KiB counts against that limit too. So mlockall gives ENOMEM if it comes after the

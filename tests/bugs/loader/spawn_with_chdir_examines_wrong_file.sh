@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: posix_spawn: (No such file or directory|Permission denied); the child's status: 0
 #
 # posix_spawn with a chdir action and a relative path examines the file in the PARENT's folder. If that one
 # is static or Go, the loader is started for whatever the child's folder holds. Where that is nothing,

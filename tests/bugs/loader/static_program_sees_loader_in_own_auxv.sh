@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
+# Prints: my file is multi|my own headers, hello
 #
 # A static or Go program that asks the kernel about ITSELF is told about nearwire-loader: by
 # prctl(PR_GET_AUXV) and /proc/self/auxv (how rustix reads AT_EXECFN and AT_PHDR), and by readlinkat() of

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # Hand-written assembly adds to an address of its own, and jumps there: straight to a `syscall`, past the jump that
 # redirects it. Its read skips the ring's bytes, and reports a clean end of file. The function has no unwind table, or

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
+# Prints: 1000 bytes, then a clean EOF
 #
 # Where a jump table leads straight to a `syscall`, that call goes round Nearwire with no trap. Here a read
 # in ordinary clang -O2 code misses 1000 bytes that are in the ring, and reports a clean end of file.

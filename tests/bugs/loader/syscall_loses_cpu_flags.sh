@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The flags must survive on either path.
 #
 # A Rust program that writes through rustix sends only the first 512 bytes of each message, reports success,
 # and closes cleanly: a silent gap in the stream. It happens on TCP as on rings, and for files too. The

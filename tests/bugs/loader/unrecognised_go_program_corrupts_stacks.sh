@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A Go server with cgo (the default for package net) dies within seconds with a wild jump or "unexpected
 # return pc", if its file is unreadable to its user (mode 711) or has no section table (llvm-objcopy

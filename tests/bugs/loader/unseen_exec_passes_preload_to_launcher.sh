@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # A dynamic program with no thread or socket executes a static launcher by a `syscall` of its own. The launcher passes
 # LD_PRELOAD into a chroot, where the linker complains on standard error.

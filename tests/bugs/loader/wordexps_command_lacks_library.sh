@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks how a program starts and runs with the library, which needs no ring.
 #
 # A program with no thread or socket runs a command by `wordexp`. The command must have the library.
 #

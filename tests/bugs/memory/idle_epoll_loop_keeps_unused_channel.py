@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It needs a channel that was never used, and checks that it has one.
 """An idle epoll server keeps a channel that it never used mapped, with two descriptors, for good.
 
 A client sends its bytes and makes no further call, so it never maps the channel and no slot is given out. The

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It needs a channel that was never used, and checks that it has one.
 """An idle epoll server keeps an ended channel mapped for good, if it has ever forked or taken its set through exec.
 
 Control: the server's loop has one more event afterwards.

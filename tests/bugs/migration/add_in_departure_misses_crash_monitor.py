@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """`vm add` gives a departed VM a new process, and one address in place of another. That calls off the departure. With the
 incarnation it does not, but crash detection keeps the old process and addresses.
 

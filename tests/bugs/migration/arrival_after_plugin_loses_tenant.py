@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A container on a network with the plugin is moved by CRIU alone, with the manual's commands. The end of its link
 stands for the dump. The plugin's ADD for the new namespace is put off, and `vm arrive` must keep its tenant.
 

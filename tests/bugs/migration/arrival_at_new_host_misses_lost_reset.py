@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A peer's reset is lost in a migration's blackout. The VM arrives at a host whose agent has yet to hear from the fleet,
 as after a boot. Its read blocks for ever, even when the agent has caught up.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """Each host forwards a service address to a server VM by DNAT. The VM migrates with an idle connection, and
 the service address follows it. The client's next request would be translated by the new host, and go on. But
 the agent speaks first, with a keepalive in the server's name that nothing translates, and the client's

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """A VM arrives at a host where another tenant has a living VM of the same name. That one is silently removed.
 
 Control: the names differ.

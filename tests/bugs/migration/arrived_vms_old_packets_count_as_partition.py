@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Runs: 30
 """A VM fills the queue in front of a host with 3 s of packets, and at once migrates to that host by another way. The
 packets that then come out look like a neighbour's, so the host takes the queue for a partition, and resets an idle

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """The target has had `vm arrive`. The migration is called off, and the target's copy is killed at once. The VM is still
 paused at its source, and a client on a third host is reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """As dump_confuses_ends_of_connections, but the departure is called off. No error may be lost or come twice. The reset that comes
 meanwhile must wait for the arrival, since a dump might lose it.
 """

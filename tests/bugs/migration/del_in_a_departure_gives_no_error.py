@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A container on two networks is departing when it is disconnected from one, and its departure is then called off. Its
 partner on that network gets no error.
 

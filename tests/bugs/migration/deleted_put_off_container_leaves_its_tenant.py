@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """The plugin adds a namespace with the address of a checkpointed container, and deletes it again. The namespace lasts,
 gets another address, and is added by hand with no tenant. It must not be in the deleted container's.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Needs: quiet
 """A container with the default tenant has departed, and still runs. Its peer crashes, and the error waits for `vm arrive`.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Needs: debian-kernel
 """CRIU alone dumps and restores a client that has never called its agent. Its connections were reset with bytes unread, or had a
 FIN before their reset. One more is aborted between the departure and the dump. Each must read as it would with no dump.

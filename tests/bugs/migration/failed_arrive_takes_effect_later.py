@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """The target's agent is frozen, so `vm arrive` fails. The target's process is ended, and the migration is called off. When
 that agent thaws, it announces the VM and its death. The VM is still paused at its source, and its connection is reset.
 

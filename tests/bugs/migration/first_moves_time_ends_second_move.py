@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A host is emptied by a checkpoint, and its agent is stopped. The container is restored in time on a second host, and
 runs on past the time of that move. It is then checkpointed again, with 15 minutes for the move. Each host gives its
 containers a tenant of its own, as here. The end of the VM's process and link stands for a dump.

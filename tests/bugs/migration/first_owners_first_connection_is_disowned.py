@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A VM takes a connection within 20 ms of being added. Its program is then dumped as CRIU does it, and the partner migrates.
 The connection passes for one of the address's earlier owner, of which there was none, and is reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """The state folder's disk is full. A VM migrates away and back, so that it has its old incarnation and a new --pid.
 The agent is then restarted in good order. state.json is up to date, but the fleet's files still name the old
 process, whose end the new agent takes for the VM's crash. It drops the VM, and resets the connections to it if it is

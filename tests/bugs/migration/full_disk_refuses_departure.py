@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """The agent starts while its state folder's disk is full, so it has no file to overwrite in place. `vm depart`
 then fails until there is room, although a full disk is promised to hold nothing up.
 

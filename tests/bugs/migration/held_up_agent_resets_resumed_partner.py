@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A server migrates and is not announced, while its client is paused. The client resumes just after losing an ARP
 request, and its agent stands still until then. The connection is healthy, and must be kept.
 

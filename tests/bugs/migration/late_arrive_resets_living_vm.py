@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM migrates, and its process at the source (--pid) ends. If neither `vm arrive` at the target nor `vm
 remove` at the source comes within 0.5 s, its connections are reset, although it runs and answers.
 docs/fleet.md gives 1.4 s, and says that even then it keeps them while it answers.

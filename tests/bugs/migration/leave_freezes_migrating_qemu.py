@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """docs/operations.md: `agent leave` "unregisters every VM that is not migrating". One that QEMU is sending
 needs the agent to allow its last step.
 

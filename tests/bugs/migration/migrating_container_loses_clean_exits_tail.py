@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A container with the default tenant is in its blackout, with a carrier. Its server exits on 2 MB that it has yet to
 deliver. They must all come after the arrival.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A server exits, and its kernel delivers 2 MB to a slow reader. The reader's VM migrates, with a blackout of 2 s in which
 its link keeps its carrier. The stream is cut short.
 

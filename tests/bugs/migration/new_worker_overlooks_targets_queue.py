@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Runs: 10
 # Needs: quiet
 """A server migrates to a host whose uplink has a queue of 3.6 s, in which its announcement waits. The worker of its

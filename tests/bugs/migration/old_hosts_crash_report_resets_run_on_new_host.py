@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM crashes while its agent is stopped, and is restarted in the same namespace on another host, which announces
 the new run. The first agent returns, and the orchestrator clears up there with `vm remove --crashed`. That resets the
 connections of the new run, although the first agent knows that it lives on the other host.

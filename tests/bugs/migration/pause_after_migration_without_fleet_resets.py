@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """Two hosts have no fleet. A VM migrates between them, and its process at the source ends before `vm remove`. It goes on
 answering, but any later pause of 2 s resets its partners at the source. So does a reload in that pause.
 

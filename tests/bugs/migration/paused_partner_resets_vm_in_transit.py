@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A VM migrates, and its new host is told late, so the VM has to answer for itself. Its partner is paused
 meanwhile, and the agent's questions go nowhere. That silence resets the connection.
 

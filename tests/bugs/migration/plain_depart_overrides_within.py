@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A VM has departed, and is then dumped with `--within 3` and never restored. Its partner must not wait for 15 minutes.
 The agent knows CRIU by its name, so a tracer of that name stands for it.
 

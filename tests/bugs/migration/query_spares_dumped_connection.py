@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """One program of a running VM is dumped as CRIU does it: its socket is closed without a packet, and a firewall rule drops
 the connection's packets until the restore. Its partner migrates meanwhile. The server's agent misses the socket, and no
 keepalive is answered, just as after a lost reset behind a firewall. The connection must be kept.

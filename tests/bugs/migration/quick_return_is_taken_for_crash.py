@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Needs: quiet, links
 """A VM migrates and comes straight back, within 0.5 s of the end of its first process. Half a second after
 that end its host declares it crashed, resets its connections on every host, and unregisters it, although it

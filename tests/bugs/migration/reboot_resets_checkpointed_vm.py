@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A host is emptied by checkpoints and rebooted, as for a new kernel. docs/fleet.md says that a dumped VM's connections
 are "kept for 15 minutes or the time that it was given, even if its host goes away".
 

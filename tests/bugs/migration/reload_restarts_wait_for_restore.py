@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """docs/migration.md: if nothing restores a checkpoint within its time, the partners get an error.
 
 `control` leaves the reload out.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """`vm depart --images` is repeated after `vm remove`. It fails, and `vm arrive --images` is then refused.
 
 `control` does not repeat the departure.

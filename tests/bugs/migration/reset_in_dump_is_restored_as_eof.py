@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A VM's peer crashes while the VM is being dumped. CRIU saves no pending error, so a reset made just then comes back as a clean
 end of file. The error must wait until the VM has arrived. Another partner shows when the agent has acted on the crash.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Needs: quiet, links
 """A host crashes. The partner's worker is killed three times before its verdict, and the partner then
 migrates to a host that judged the dead one silent long ago. The error comes after over 2 s.

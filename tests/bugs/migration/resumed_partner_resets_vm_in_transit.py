@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A server migrates and is not announced, while its client is paused. The client resumes, and its kernel takes a while
 to reach the server: its link has a carrier before it runs, or its last ARP request was lost in a pause that ended
 early. Each connection is healthy, and must be kept.

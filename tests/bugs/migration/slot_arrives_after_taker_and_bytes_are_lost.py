@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The cure keeps a socket that has been taken on TCP.
 """A socket goes on rings although a process under Nearwire has just taken it with pidfd_getfd, and the
 taker loses bytes.
 

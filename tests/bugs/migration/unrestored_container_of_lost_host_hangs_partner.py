@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """docs/fleet.md: the connections of a dumped VM are "kept for 15 minutes or the time that it was given, even if its
 host goes away. Then reset". Each host gives its containers a tenant of its own, as here.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """The server's own firewall redirects its port, as a sidecar's does. `assess` says that the client's half of the
 traffic leaves the host.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """A client under Nearwire keeps opening a pool and closing all of it. `nearwire ss` must not say that the
 connections which close while it looks are of a process outside Nearwire.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """A host of a fleet drops pings. `doctor` fails on the others, but passes on that very host.
 
 Control: nothing is dropped, and it passes.

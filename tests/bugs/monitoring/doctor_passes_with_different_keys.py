@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """Two hosts have different keys, so neither hears of the other's crashes. `doctor` says so, but exits with 0.
 
 `control`: the keys are the same, and it must exit with 0.

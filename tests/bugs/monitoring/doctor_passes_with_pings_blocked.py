@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """Two hosts form a fleet, and one drops pings. `doctor` should fail on one of them.
 
 Control: nothing is dropped, and it passes on both.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """A VM has 12,000 connections to another tenant's. To explain them, the agent's main thread looks each one up in the
 kernel, with no bound. With 90,000 that took so long that the supervisor killed the worker. This counts its calls.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """The host is a VM. It sends 50 MB over short loopback connections, and routes one datagram for another VM.
 
 Control: nothing is routed.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """"The totals survive migrations and the agent's restarts." But an orderly `agent reload` or restart loses
 all that went over TCP since the last look (up to 10 s, or 35 s for a VM that had been idle), and until the
 next worker's first look. REMOTE, LOCAL TCP and UNSEEN never get those bytes, though the connections are

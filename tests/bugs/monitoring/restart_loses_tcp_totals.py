@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """The agent is stopped and started. What a VM then sends over TCP, until the agent's first look at it, is in no total.
 
 Control: the agent runs on.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """Nearwire is taken off a host that has no VM and is in nobody's `fleet.peers`. The machine stays up and answers pings,
 so it is never forgotten, and `doctor` fails on every other host, also after their restarts. It must go on failing for
 a host whose agent has stopped under a running VM.

@@ -14,8 +14,9 @@ from rig.namespaces import CONTROL, ECHO, main
 
 CLIENT = """
 import socket, sys
+from rig.warming import rounds_onto_rings
 peer = socket.create_connection((sys.argv[1], 7000))
-for _ in range(5000): peer.send(b"x"), peer.recv(1)
+for _ in rounds_onto_rings(peer, 5000): peer.send(b"x"), peer.recv(1)
 print("idle", flush=True)
 input()
 """

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """Two programs under Nearwire make short connections. For one that closes as it is listed, `ss` says that its process is
 not under Nearwire.
 

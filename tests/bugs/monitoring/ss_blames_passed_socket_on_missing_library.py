@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """A server passes each connection to a worker, and keeps its own copy. Both are under Nearwire, but `ss` says that
 the worker is not. Or it says `pairing`, whenever the worker has just offered the socket again.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the reason for a connection that stays on TCP.
 """A client runs under Nearwire with `ulimit -n 200`, and so stays on TCP. `ss` must name that cause.
 
 `control` has a limit of 1024, and gets rings.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """The host is a VM, and routes 50 MB from another VM to a machine outside. Its own connections carry a few bytes.
 
 Control: nothing is routed.

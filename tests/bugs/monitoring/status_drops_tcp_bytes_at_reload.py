@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks the count of bytes on TCP.
 """`agent reload`, or a killed worker, drops from the totals all TCP bytes between the old worker's last
 look and the new worker's first, which can each be 10 s away. Here 200 MiB go over TCP after the reload has
 returned, on a connection that stays open and in processes that go on living. `status` never shows them, so

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a command reports, which needs no ring.
 """`top` exits if its agent is away for a moment, or does not answer for 5 s.
 
 Control: the agent runs on.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 # Needs: quiet
 """A VM's address belongs to a container behind a bridge inside it. The VM crashes, and its host finds no such socket and no
 forwarded packet, so it denies that the connection was the VM's. A client with the default tenant gets no error.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A paused VM has its address on a bridge over its link. Its peer closes and exits, and it reads a reset for the end of file.
 
 `control`: the server's VM has no --pid.

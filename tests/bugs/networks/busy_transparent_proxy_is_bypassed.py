@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """Busy connections through a transparent proxy pass the proof by sequence numbers, and the proxy is bypassed.
 
 A first sequence number is a hash of the addresses and ports plus a clock, with one key for all namespaces.

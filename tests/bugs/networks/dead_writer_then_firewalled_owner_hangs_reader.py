@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A server, which is its VM's --pid, is killed in the middle of a download. Its kernel goes on delivering, so
 the client is heard from after the death. After 1.5 s the VM is replaced by one whose firewall drops segments
 of unknown connections, as most do. That answers the pings, and the client's connection is only challenged.

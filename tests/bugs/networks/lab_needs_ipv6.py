@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks only that a lab starts.
 # Needs: debian-kernel
 # Boot: ipv6.disable=1
 """On a kernel booted with ipv6.disable=1, as hardening guides advise, `lab up` fails, though `doctor` says

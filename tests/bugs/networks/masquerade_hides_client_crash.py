@@ -29,7 +29,10 @@ def case():
             f"def answer():\n    c = S['{name}'] = S['l'].accept()[0]\n    for _ in range({rounds}): c.sendall(c.recv(1))\n    return c.recv(1) and 'data' or 'EOF'\n"
         )
         server(f"background('{name}', answer)")
-        need(client(f"dial('{name}', '{target}', {rounds})") == "ok", "no connection")
+        need(client(f"dial('{name}', '{target}', {max(rounds - 30, 1)})") == "ok", "no connection")
+    for _ in range(30):  # the busy one's last rounds, which wait for its rings
+        need(client("talk('busy')") == "ok", "no answer")
+        one.ring_bytes() or time.sleep(0.2)
     time.sleep(1)
     print(one.nw("ss server"))
     crashed = client.crash()

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: MPTCP stays on the network.
 # Needs: debian-kernel
 """A VM crashes after it has sent on MPTCP connections, whose reader is slow. The agent's reset drops the bytes
 that had arrived. One connection has a few bytes, one a full buffer, and one also a blocked writer.

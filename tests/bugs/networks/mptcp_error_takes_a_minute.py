@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: MPTCP stays on the network.
 # Needs: debian-kernel
 """If both ends use MPTCP (Go's listeners do by default), the partner of a crashed VM waits 60 s, and then
 gets ENOTCONN.

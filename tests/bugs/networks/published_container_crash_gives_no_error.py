@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 # Needs: quiet
 """Two containers have their hosts' default tenants. One dials the other by a published port. The server crashes while
 its host lives, and the client gets no error.

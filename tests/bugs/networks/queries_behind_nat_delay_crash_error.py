@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 # Needs: quiet
 """A client has 10,000 idle connections to a server through its host's masquerade, and its agent is reloaded. The
 server's agent compares each query with every socket on the server's port, on the thread that also resets that VM's sockets.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A container inside a VM dials a server through that VM's masquerade, and is idle until conntrack forgets the
 connection. On plain TCP its next request makes the entry again, with the same port. But the server migrates (with
 `reload`: its agent is reloaded). The gateway's agent finds no socket and says that the other end is gone, so the server's

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A client dials, through its host's masquerade, a port that a VM publishes for a container of its own (Docker in a VM).
 The query lacks the client's translation, so the gateway's agent finds neither a socket nor a conntrack entry, and says
 that the other end is gone. The client's idle connections are reset if its agent is reloaded while that VM is paused.

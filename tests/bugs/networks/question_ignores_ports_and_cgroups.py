@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A VM's default route leads to a gateway that masquerades. Some sockets go by a second link: for their port,
 their type of service, or a mark that the firewall gives to their owners' packets, as it can by cgroup. Others are
 spread over both links by their ports. Their server is registered anew, so the agent asks whether it still has these

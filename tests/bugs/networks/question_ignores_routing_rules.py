@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """A VM's default route leads to a gateway that masquerades, and its rules send four kinds of socket by a second
 link. Their server is registered anew, so the agent asks whether it still has these connections. A keepalive
 that takes the default route draws a reset.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM has two links, and routes by source address, as a cloud's images do for a second interface. Its first
 link leads to a gateway that masquerades. It has an idle connection from its second address. A migration is
 begun and called off. The agent's keepalive ignores the source's routes and leaves by the first link, so the

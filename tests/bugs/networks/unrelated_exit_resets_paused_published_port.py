@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """Default tenants. A client is connected to a container on another host by a published port, and that container is
 paused for 3 s. An unrelated container on that host ends meanwhile, and the connection is reset.
 

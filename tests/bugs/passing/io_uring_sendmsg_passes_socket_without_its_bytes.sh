@@ -60,11 +60,12 @@ int main(void) {
 END
 cat >client.py <<'END'
 import os, socket, sys, time
+from rig.warming import rounds_onto_rings
 for _ in range(100):
     if os.path.exists("up"): break
     time.sleep(0.1)
 s = socket.create_connection((sys.argv[1], 7000))
-for _ in range(3000): s.sendall(b"."); s.recv(1)
+for _ in rounds_onto_rings(s, 3000): s.sendall(b"."); s.recv(1)
 s.sendall(b"a" * 1000)
 s.recv(1)
 s.sendall(b"b" * 1000)

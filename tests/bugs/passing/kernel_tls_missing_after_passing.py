@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: A socket with kernel TLS stays on TCP.
 # Needs: debian-kernel
 """Kernel TLS that a program has attached is not there when it passes the socket to a program outside
 Nearwire.

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
+# Prints: ran
 #
 # In a container that was started without the wrapper, whose one seccomp filter kills for clone, a
 # single-threaded program dies with SIGSYS at its first TCP socket.

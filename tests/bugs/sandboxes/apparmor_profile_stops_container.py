@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 # Needs: debian-kernel
 """A container with an AppArmor profile that was written for its program does not start under nearwire-crun.
 

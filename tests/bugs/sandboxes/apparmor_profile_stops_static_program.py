@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 # Needs: debian-kernel
 """A static or Go program that gets its AppArmor profile at its exec (aa-exec, aa_change_onexec) does not
 start.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program inherits a seccomp filter that refuses shutdown only for SHUT_RD, which it never asks for. The trial used
 # other arguments, so the connection went to rings, and each bell that was to wake the server was refused.

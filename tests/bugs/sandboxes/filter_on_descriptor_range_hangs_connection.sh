@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 #
 # A program inherits a seccomp filter that refuses shutdown, or kills for it, only on descriptors that are higher than
 # any of its own. The trial passed it, and each bell that was to wake the server then met the filter.

@@ -4,6 +4,7 @@
 # Harm: results
 # Rank: 74
 # Why: Under the program's filter the loader keeps no descriptor, and only root may follow /proc/self/map_files.
+# Prints: its own file
 #
 # A static program that is not root's installs a seccomp filter, and its file is then replaced. /proc/self/exe should
 # still open the running program, but opens the new file.
@@ -25,5 +26,4 @@ int main(int count, char **arguments) {
 END
 gcc -w -static -DCONTROL=$control own.c -o own -lseccomp && mkdir -m 777 home || exit 2
 compare sh -c 'cp own home/$$ && exec setpriv --reuid=65534 --regid=65534 --clear-groups home/$$'
-[[ $expected == "its own file"* ]] || exit 2
 exit $result

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
+# Prints: /[^ ]*/again restarted
 #
 # A static program installs a seccomp filter that allows everything, and then looks for its own file by
 # /proc/PID/exe or /proc/thread-self/exe. Both lead to the loader, and executing that ends the program with

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
+# Prints: [1-9][0-9]* bytes restarted
 #
 # A static program installs a seccomp filter. Opening /proc/PID/exe then gives it the loader, and executing that ends
 # it with "nearwire-loader is not run by hand". So it does in a forked child, and under a filter that kills for the
@@ -35,6 +37,5 @@ END
 gcc -w -static -DCONTROL=$control again.c -o again -lseccomp || exit 2
 for how in plainly forked strict; do
   compare ./again $how
-  [[ $expected == *restarted* ]] || exit 2
 done
 exit $result

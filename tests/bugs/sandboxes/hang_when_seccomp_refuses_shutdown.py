@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 """A container's seccomp profile answers shutdown(2) with an error, and its program never calls it. Under
 runc it finishes 2,000 exchanges. Under nearwire-runc the connection moves to rings, and then both ends wait
 for ever.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 """A launcher traps the time-stamp counter (PR_SET_TSC) and executes a dynamic musl program that never reads it. The library's constructor
 does, in guest::start -> start_clock, before anything has asked PR_GET_TSC. (glibc's own linker reads it, so only musl shows this.)
 It does so with no filter, and then with one that it vouches for, under which the library may not ask yet.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 """A Go container has a seccomp profile that allows the calls of its program and of runc, as profile
 recorders make them. It runs under runc. Under nearwire-runc it never starts: it exits with 127 and no
 message if other calls give an error, and dies of SIGSYS (159) if they kill. The manual says that the

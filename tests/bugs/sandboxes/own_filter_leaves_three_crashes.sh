@@ -4,6 +4,7 @@
 # Harm: results
 # Rank: 75
 # Why: Each cure needs calls that the program's filter may kill for.
+# Prints: gives -?[0-9]+
 #
 # A static program installs a filter that forbids rt_sigprocmask. It then dies of a path at a bad address, or of running
 # a copy of its own code, and its mlockall counts the spare stacks.
@@ -39,6 +40,5 @@ END
 gcc -w -static -pthread -DCONTROL=$control three.c -o three -lseccomp && ulimit -l 8192 || exit 2
 for step in path lock copy; do
   compare ./three $step
-  [[ $expected == gives* ]] || exit 2
 done
 exit $result

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
 """The server's sockets are not in its registered namespace: tc mirrors that namespace's link to a guest kernel, as
 Kata Containers does. Its agent therefore calls every connection gone. When the client's agent is reloaded, all the client's
 idle connections are reset if the server is paused. With `loss` it is not paused, but 20% of packets are lost.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The fault is in a write over TCP.
 """A thread makes a large non-blocking write to a peer that does not read, while another installs a filter that allows everything. The write is
 evicted as it copies, and finish_evicted_call takes its short count for a cut: it sleeps in ppoll until there is room, which is for ever.
 

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 #
 # A launcher confines a service by chroot and a seccomp filter, which here allows everything. The service then
 # prints "ERROR: ld.so: object ... cannot be preloaded", since a process with a filter passes LD_PRELOAD on as

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
+# Prints: 220 ready
 #
 # A launcher with a seccomp filter starts a service in a chroot, and the linker's "cannot be preloaded" enters the
 # service's standard error, which may be a connection. The launcher uses posix_spawn or system, or is static or in Go.
@@ -58,6 +60,5 @@ mkdir jail && ldd /bin/echo | grep -o '/[^ ]*' | xargs cp --parents -L -t jail /
 for command in "dynamic "{cfp,ncfp,nfcp,fCp,cfs,nfcs} "static "{cfp,fcp,fcs} "go $control"; do
   # shellcheck disable=SC2086
   compare ./$command
-  [[ $expected == "220 ready"* ]] || exit 2
 done
 exit $result

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
+# Prints: done
 #
 # A static program installs a seccomp allow-list of the calls that it makes, and is then killed with SIGSYS
 # for calls that Nearwire makes: when a handled signal arrives during one of its calls, when it forks, and

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks that a confined program runs as without Nearwire, which needs no ring.
 #
 # A launcher installs a filter that allows everything, vouches for it, and runs a command by `system` and by `popen`.
 # So does one whose first thread is that of `aio_read`.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 """NEARWIRE_SECCOMP_TRIAL=no is promised to forbid the trial of a filter. Under the wrapper the container's
 own value is replaced with "yes", the trial is made, and the program uses rings. So the documented way out
 does not help with a profile that Nearwire misjudges.

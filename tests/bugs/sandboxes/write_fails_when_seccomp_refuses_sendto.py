@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The cure keeps this program on TCP.
 """A container's seccomp profile answers sendto(2) with an error, and its program only ever calls read and
 write. Under runc it works. Under nearwire-runc a large write fails with EPERM, though the connection is on
 TCP. In the same way `poll` gives EPERM under a profile that refuses only ppoll.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """The library is deleted between the drop-in's look and the start of a service whose standard error is its client's
 connection. The client then receives the linker's complaint.

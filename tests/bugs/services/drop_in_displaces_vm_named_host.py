@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 """A container with the default tenant is called `host`. A service's start registers the machine under that name, which
 removes the container.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A unit has Environment=LD_PRELOAD= of its own, as for jemalloc, libfaketime or nss_wrapper. With the
 drop-in that library is no longer loaded, and nothing says so. `nearwire run` and the runtimes keep it.

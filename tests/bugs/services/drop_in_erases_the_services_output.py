@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A service with StandardOutput=truncate:FILE gets the drop-in. Once the service has ended, with success,
 the file is empty. systemd opens the file anew for each command, and the drop-in has one after the stop.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """The agent cannot start, here for a misspelt setting. Each start of a service with the drop-in then takes
 10 s longer, and a service whose TimeoutStartSec is under that fails, though it is promised to start even if

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A service with DefaultDependencies=no that is ordered before basic.target, as a resolver is, gets the drop-in. That
 orders it after the agent, whose unit comes after basic.target. systemd breaks the cycle by leaving one of them out.

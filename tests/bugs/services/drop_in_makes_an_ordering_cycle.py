@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A service that is ordered before network.target, as routing daemons and resolvers are, gets the drop-in. That
 orders it after nearwire.service, which is after network.target. systemd breaks the cycle by dropping a job, so when the target that wants

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A unit's ExecStartPost is a static launcher, which starts a server like inetd in a chroot. The drop-in gives it
 LD_PRELOAD, so that server's clients read the linker's complaint.

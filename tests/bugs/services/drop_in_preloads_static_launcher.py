@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A socket-activated service starts a static launcher, which enters a chroot. The drop-in gives the launcher
 LD_PRELOAD, so the chroot's linker complains on standard error. It is the same

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A socket-activated service has NoExecPaths and ExecPaths, as in systemd's own example, and Nearwire is
 installed outside /usr/lib. The drop-in preloads the library all the same, so the dynamic

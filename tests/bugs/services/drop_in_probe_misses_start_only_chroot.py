@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A service under the drop-in runs a command for each connection, as inetd does. Its sandbox hides the library,
 and is for ExecStart alone. So the probe passes outside it, and each client reads the linker's complaint.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A service with the drop-in has an ExecStartPre of its own, as nginx and sshd do. The operator tightens its SystemCallFilter and restarts it.
 The unit's own ExecStartPre runs before the drop-in's `clear`, and so with the last start's LD_PRELOAD and NEARWIRE_SECCOMP_TRIAL=yes. The filter

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 # Needs: installed
 """The containers have a named tenant, as containers.md advises for a network that spans hosts, so the operator has
 registered the host in it with `vm add host --tenant shop`. Each start of any service with the drop-in registers `host` again

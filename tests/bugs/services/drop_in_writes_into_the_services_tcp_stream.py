@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """A socket-activated service (Accept=yes, StandardInput=socket, as inetd-style units have) gets the
 drop-in. Each client then receives a line with a 16-digit number before the service's own bytes. A service

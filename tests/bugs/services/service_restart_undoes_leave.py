@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """After `agent leave`, the restart of a service with the drop-in registers the machine again.
 

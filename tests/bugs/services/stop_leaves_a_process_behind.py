@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks how a service or its agent starts and stops, which needs no ring.
 # Needs: installed
 """`systemctl stop nearwire` finds a process of the agent's still running after the supervisor has ended, and kills it.
 In a container with cgroup v1, systemd can miss that process's end, and the stop then takes 90 s.

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
+# Prints: stopped cleanly
 #
 # A static program starts a helper with clone(CLONE_VM | SIGCHLD). The helper resets its own signal handlers
 # and executes something, as spawn routines do. At the parent's next SIGTERM its handler does not run: it

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
 """A thread sleeps in accept on a locked listener, in a process that may queue no signal. The listener's close never returns.
 
 Control: no connection has come.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
 """A pool of threads accepts, one thread calls setuid, and another keeps needing the number of the listener's copy. The
 guest wakes the pool with the signal that setuid uses too. setuid must still return.
 

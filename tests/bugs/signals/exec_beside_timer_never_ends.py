@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
 """A program with 10,000 sockets and a fast timer calls exec. Each tick starts the guest's preparation again, so it never ends.
 An exec that fails must leave the timer working.
 

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
+# Prints: the handler ran on its thread's stack
 #
 # One thread waits in accept while another installs a seccomp filter that allows everything. The guest gives the
 # program its signals back, but the first thread still sleeps on the guest's spare stack, and its next handler

@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
+# Prints: \(exit status 139\)
 #
 # A SIGSEGV or SIGBUS that carries a kernel's si_code, but does not come from an instruction that will run
 # again, is swallowed, where it would kill the program. Crash handlers send just that: they restore SIG_DFL

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks a program's signals, which the library handles with or without rings.
 #
 # A program has SIGSEGV and SIGBUS blocked, and both are sent to it with kill. On Linux they stay pending.
 # Under Nearwire they get through at the next socket call: both handlers run while blocked, or, with no

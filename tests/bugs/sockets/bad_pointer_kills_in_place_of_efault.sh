@@ -1,5 +1,7 @@
 #!/bin/bash
 # Status: fixed
+# Ringless: It checks a call that the library handles with or without rings.
+# Prints: Bad address
 #
 # Two calls read the program's pointers unguarded, and die of SIGSEGV where the kernel gives EFAULT: fexecve with a
 # bad environment, and open with a bad path in a static program that has installed a seccomp filter.

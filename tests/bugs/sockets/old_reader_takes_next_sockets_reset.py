@@ -9,7 +9,8 @@ after_direct_end looks the number up after the call, and judge_early_read takes 
 `control` connects before it closes, and so gets another number.
 """
 import time
-from rig.pair import CONTROL, End, connect, run, warm
+from rig.commands import until
+from rig.pair import CONTROL, End, connect, nw, run, warm
 
 
 def main():
@@ -22,7 +23,9 @@ def main():
         client("first.close()")
     connect(client, server, rounds=0)
     client("first.close()")
-    warm(client, server, 1000)
+    warm(client, server, 900)
+    until(lambda: warm(client, server, 1) or nw("ss").count(" shm ") == 2, 20, "rings")
+    warm(client, server, 100)
     client("c.send(bytes(1000))")
     server.kill()
     time.sleep(0.5)

@@ -13,11 +13,12 @@ export NEARWIRE_LAB=${NEARWIRE_LAB:-partly} NEARWIRE_EAGER=wait
 trap '"$nw" lab down' EXIT
 program='
 import ctypes, mmap, socket, sys, time
+from rig.warming import rounds_onto_rings
 libc = ctypes.CDLL(None, use_errno=True)
 listener = socket.create_server(("127.0.0.1", 0))
 client = socket.create_connection(listener.getsockname())
 server = listener.accept()[0]
-for _ in range(100): client.send(b"x"), server.recv(1), server.send(b"y"), client.recv(1), time.sleep(0.002)
+for _ in rounds_onto_rings(client, 100): client.send(b"x"), server.recv(1), server.send(b"y"), client.recv(1), time.sleep(0.002)
 if sys.argv[1] != "control": client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4097)
 pages = mmap.mmap(-1, 8192)
 start = ctypes.addressof(ctypes.c_char.from_buffer(pages))

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: The fault is on TCP, so its two ends are on different hosts.
 """In a process with a second thread, recvmmsg(MSG_WAITALL) on a blocking socket that is on TCP may fill only its
 first message. The later ones return with what is at hand, so fixed-size records lose their frame.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """Nearwire is installed anew under a running container, which is then checkpointed. CRIU ends the container, and cannot
 restore the image, which names a deleted file. Here a stand-in for runc only notes that it was asked.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """A launcher vouches for its own filter, and starts a program whose standard error is a socket. The installation is
 deleted after its look at the library, so the linker complains there. The launcher is static, or uses `system` or
 `posix_spawn`. Its filter holds the `execve` back meanwhile.

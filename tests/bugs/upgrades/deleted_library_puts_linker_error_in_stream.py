@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """The installation is deleted by hand while a program starts: after its parent's look at the library, and before its
 linker's. The linker then complains on standard error, which may be a connection.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """The package's removal is cut short after its `agent leave`. The next agent registers no VM, old or new.
 
 `control` has no removal.

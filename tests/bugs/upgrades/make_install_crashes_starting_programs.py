@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks that programs start, and their connections are too short for rings.
 """The documented upgrade from source, `make install`, is run while a server under Nearwire goes on starting
 a program for each connection. Programs that start at that moment die of SIGBUS or SIGSEGV, and their
 connections end with no answer.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """A container with the default tenant is in its blackout, with a carrier. Its server exits on 2 MB that it has yet to
 deliver. The server's host runs 0.4.0, which never says that a dead kernel delivers.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """In the middle of a fleet's upgrade, a VM with a number of its orchestrator's migrates to a host that still
 runs 0.4.0. Its old process ends, it arrives, and it stays paused for 2.5 s. If the two releases name its run

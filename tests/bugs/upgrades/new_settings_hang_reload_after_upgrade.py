@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """A host is upgraded from 0.4.0 as documented (install, then reload), so its supervisor is still the old one.
 The operator then writes settings that 0.4.0 refuses, and runs `nearwire agent reload`. The command must

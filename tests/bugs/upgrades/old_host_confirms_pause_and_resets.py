@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """The only other host runs release 0.4.0, which heeds no pause. `fleet pause` must not succeed in silence if that host
 then resets its connections in the pause.

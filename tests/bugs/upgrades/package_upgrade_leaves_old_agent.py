@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks which agent runs after an upgrade.
 # Needs: release-0.4.0
 """Upgrading the package from 0.4.0 on a host with the default configuration must upgrade the agent.
 dpkg replaces the unedited /etc/nearwire/agent.toml with this release's, which has settings that the running

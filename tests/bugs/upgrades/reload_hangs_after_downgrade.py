@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """The host goes back to 0.4.0 (install, then reload). Installing this release again and running
 `nearwire agent reload`, as the package does, must return, and bring the agent up to date.

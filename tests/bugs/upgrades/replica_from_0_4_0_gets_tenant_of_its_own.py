@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 # Needs: release-0.4.0
 """Under 0.4.0 and containerd, the containers w1 and w2 both ask for the name web, and the operator gives w1's VM
 the tenant red. The host is upgraded, and w2 is restarted. It must keep the default tenant, as it does under Podman.

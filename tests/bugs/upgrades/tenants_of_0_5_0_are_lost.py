@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks a VM's tenant, and not its traffic.
 """Release 0.5.0 wrote STORED. Its VMs start again under this release, and each must get what 0.5.0 would have given it.
 The agent finds the text in its copy after a reboot, or among the records of this boot. A second reboot must lose nothing.
 

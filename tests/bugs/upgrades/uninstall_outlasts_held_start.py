@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """A program's start is held up for all of an uninstall, just before its exec or just after. Its linker then finds no
 library, and complains on standard error, which may be a connection. This tries `make uninstall` and dpkg.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """Nearwire is uninstalled as documented (leave, stop, remove the files) under a running inetd-style server,
 which gives each connection to a new program as its input, output and error. From then on every client gets
 "ERROR: ld.so: object '.../libnearwire.so' from LD_PRELOAD cannot be preloaded ..." in front of its answer,

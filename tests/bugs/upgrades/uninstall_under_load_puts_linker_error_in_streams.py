@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """`make uninstall` runs under a busy inetd-style server. A program that is being started just then has been given
 LD_PRELOAD, and finds no library. Its client gets "ERROR: ld.so: object ..." in front of its answer, with no error.
 The files are put back and removed up to 12 times.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 # Needs: release-0.4.0
 """Under 0.4.0, the operator adds the VM op, and the container visitor starts in its namespace. The host is upgraded.
 The operator runs `agent leave`, and undoes it with `--undo` and `vm add`, as docs/operations.md says.

@@ -12,13 +12,14 @@ from pathlib import Path
 
 from rig.agent import Agent
 from rig.commands import NEARWIRE
-from rig.verdict import BUG_SHOWS, CONTROL
+from rig.verdict import BUG_SHOWS, CONTROL, call_witness
 
 PYTHON = ["/usr/bin/python3", "-S", "-B", "-u", "-c"]
 A, B = "10.77.0.1", "10.77.0.2"
 
 
 def verdict(right):
+    call_witness()
     print("RIGHT" if right else "WRONG", flush=True)
     sys.exit(0 if right else BUG_SHOWS)
 

@@ -30,6 +30,5 @@ END
 gcc -w -static -DCONTROL=$control step.c -o static -lseccomp && gcc -w -DCONTROL=$control step.c -o dynamic -lseccomp || exit 2
 mkdir jail && ldd /bin/echo | grep -o '/[^ ]*' | xargs cp --parents -L -t jail /bin/echo || exit 2
 compare_greetings() {
-  compare "$@" /bin/echo 220 ready
-  [[ $expected == "220 ready"* ]] || exit 2
+  prints='220 ready' compare "$@" /bin/echo 220 ready
 }

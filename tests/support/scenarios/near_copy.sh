@@ -31,8 +31,7 @@ int main(int count, char **arguments) {
 END
 gcc -w -pthread -DCONTROL=$control copier.c -o copier || exit 2
 compare_copies() {
-  compare ./copier "$@"
-  [[ $expected == "0 reads went wrong"* ]] || exit 2
+  prints='0 reads went wrong' compare ./copier "$@"
 }
 
 # The same for a routine in a library that passes for a libc, beside a thread that keeps calling it. The program reads

@@ -18,6 +18,5 @@ int main(int count, char **arguments) {
 END
 gcc -w client.c -o dynamic && gcc -w -static client.c -o static && ulimit -n 8192 || exit 2
 compare_numbers() {
-  compare "$@"
-  [[ $expected == "each was the lowest"* ]] || exit 2
+  prints='each was the lowest' compare "$@"
 }

@@ -1,16 +1,18 @@
 # shellcheck shell=bash
 # Starts a server that echoes 3,000 bytes one by one, which puts a connection on rings, and then sends 1,000 more
-# and closes. Writes tail.h for its clients, which find it in $PEER.
+# and closes. Writes tail.h for its clients, which find it in $PEER. It waits for rings, unless the script has none.
 # shellcheck source=tests/support/rig/lab.sh
 . "$(dirname "$0")/rig/lab.sh"
 
 cat >server.py <<'END'
-import socket
+import os, socket, sys
+from rig.warming import rounds_onto_rings
 listener = socket.create_server(("", 7000)); listener.settimeout(60)
 open("up", "w").close()
 while True:
     s = listener.accept()[0]
-    for _ in range(3000): s.sendall(s.recv(1))
+    waits = os.path.exists("under_nearwire") and "\n# Ringless: " not in open(sys.argv[1]).read()
+    for _ in rounds_onto_rings(s, 3000) if waits else range(3000): s.sendall(s.recv(1))
     s.sendall(b"x" * 1000)
     s.close()
 END
@@ -42,13 +44,13 @@ static void read_tail_and_exit(int s, ssize_t (*take)(int, void *, size_t)) {
   _exit(0);
 }
 END
-("$nw" lab exec vm0 -- python3 server.py &) 2>/dev/null
+("$nw" lab exec vm0 -- python3 server.py "$0" &) 2>/dev/null
 for _ in $(seq $((10 * seconds))); do [ -e up ] && break; sleep 0.1; done
+seconds=$((seconds + 6))  # for that wait
 PEER=$("$nw" lab addr vm0)
 export PEER
 compare_tails() {
-  compare "$@"
-  [[ $expected == "1000 bytes, then a clean EOF"* ]] || exit 2
+  prints='1000 bytes, then a clean EOF' compare "$@"
 }
 # Shows that the connection was on rings, so that the right bytes were the work of the kernel's hook.
 need_call_turned_back() {
