@@ -32,7 +32,7 @@ An unknown tenant is named `unknown-KEY-RANDOM`. Pairing compares names, so the 
 - A replacement that starts while its predecessor has the name gets a number, and so counts as a new container with the default tenant. Release 0.5.0 kept it alone, and could not tell it from a replica. `tenant set container/NAME` covers both.
   The same holds for a name that a container got by `podman rename` after its `vm add`.
 - A container that returns to a host with another tenant than it had there is alone, since no time stamp says which is the later.
-- A host outside a fleet still takes an arrival with no `--tenant` for one of the empty tenant. It has nothing else to go by.
+- A host outside a fleet [still takes](bugs/arrival_outside_a_fleet_joins_empty_tenant.md) an arrival with no `--tenant` for one of the empty tenant. It has nothing else to go by.
 
 A review expected 1,200 lines to go. About 350 went. The table, its command, the conversion and the split of `host.cpp` into three files have added about 600. The rest of what the review counted keeps namespaces and addresses, and stays.
 
