@@ -37,6 +37,15 @@ std::string default_of(const Tenants::Enrolments& enrolments) {
                                                                    : enrolments[0].vm.tenant;
 }
 
+void check_subject(const std::string& subject) {
+  const auto is_of_kind = [&](std::string_view kind) { return subject.starts_with(kind) && subject != kind; };
+  if (subject != subject::kHost && !is_of_kind(subject::kVm) && !is_of_kind(subject::kContainer) &&
+      !is_of_kind(subject::kId))
+    base::fail("'{}' is none of vm/NAME, container/NAME, id/ID and host", subject);
+  if (std::ranges::any_of(subject, [](unsigned char letter) { return std::iscntrl(letter); }))
+    base::fail("a subject may have no control characters");
+}
+
 }  // namespace
 
 bool is_hosts(const std::string& netns) {
@@ -80,6 +89,9 @@ std::optional<std::string> Tenants::tenant_of(const control::VmSpec& vm, const E
   }
   if (declared.size() == 1) return *declared.begin();
   if (earlier != nullptr) declared.insert(earlier->tenant);
+  // The runtime could not tell the operator's annotation from the image's.
+  if (declared.empty() && vm.tenant.starts_with(control::tenant_of_its_own("")) && !enrolments.empty())
+    declared.insert(control::machines_tenant());
   if (declared.empty()) return std::nullopt;
   return fleet::unknown_tenant(fleet::key_of_tenant(*declared.begin()));
 }
@@ -111,15 +123,13 @@ void Tenants::note_removal(const std::string& name) {
 }
 
 void Tenants::set(const std::string& subject, const std::string& tenant) {
-  const auto is_of_kind = [&](std::string_view kind) { return subject.starts_with(kind) && subject != kind; };
-  if (subject != subject::kHost && !is_of_kind(subject::kVm) && !is_of_kind(subject::kContainer) &&
-      !is_of_kind(subject::kId))
-    base::fail("'{}' is none of vm/NAME, container/NAME, id/ID and host", subject);
+  check_subject(subject);
   check_name("tenant", tenant);
   put({subject, tenant, true});
 }
 
 void Tenants::unset(const std::string& subject) {
+  check_subject(subject);
   erase(subject);
 }
 

@@ -51,6 +51,8 @@ def case(host):
     [(a, tenant_of_a)], [(b, tenant_of_b)] = start("a"), start("b")
     check("names", [a, b], ["a", "b"])
     check("tenants of their own", len({tenant_of_a, tenant_of_b} - {"red", "shop"}), 0 if CONTROL else 2)
+    if not CONTROL:
+        check("which hear of the same crashes", [tenant_of_a[:8], tenant_of_a[:24]], ["unknown-", tenant_of_b[:24]])
     load(host, "c", {"io.kubernetes.cri.container-type": "sandbox", "nearwire/tenant": "red"})
     check("as a pod", start("c", "tenant=blue", "name=db"), [("db", "blue")])
     load(host, "d", {}, variables=["NEARWIRE_ENABLED=false"])

@@ -2,7 +2,7 @@
 # Status: fixed
 # Ringless: It checks a VM's tenant, and not its traffic.
 """Each row gives a VM the tenant red, ends it, and starts another of that name with no tenant. Only `tenant set` may put
-that one in red. Otherwise it is alone, which is shown by a second row's VM, and never in the tenant that others have.
+that one in red. Otherwise it must be alone, in a tenant that no other VM has.
 
 `control` runs the same rows.
 """
@@ -97,7 +97,10 @@ def case(rig):
     check("the list", "unknown (was red)" in host.ask("tenant", "list").stdout, True)
     host.ask("tenant", "unset", "vm/hidden"), namespace("hidden")
     check("after `unset`", tenant("hidden"), "")
-    check("a bad subject", "vm/NAME" in host.ask("tenant", "set", "db", "red", check=False).stderr, True)
+    for words in ("set", "db", "red"), ("unset", "vm/"), ("set", "vm/a\n", "red"), ("set", "vm/a", "r" * 200):
+        check(f"{words} is refused", host.ask("tenant", *words, check=False).returncode != 0, True)
+    host.ask("tenant", "set", "vm/empty", ""), namespace("empty")
+    check("the empty tenant can be declared", tenant("empty"), "")
     return check
 
 
