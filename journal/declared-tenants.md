@@ -56,3 +56,8 @@ Each script below asserted a tenant that the rule no longer infers. A is `tenant
 |---|---|
 | `reboot_forgets_operators_tenant` | Its namespace gets its tenant by `tenant set`. It looks for the four tenants in the file, and no longer counts rows |
 | `unseen_change_of_network_keeps_tenant` | The name of a tenant of its own now starts with `unknown-` |
+
+## The time to compile `host.cpp`
+
+Moving registration and the protocol's helpers out took it from 37 s of CPU time to 27 s, in one run of each side by side on a busy machine. Parsing its headers is 15 s of that.
+We tried declaring the records' conversions to JSON in six headers and defining them elsewhere. That gave 23.9 s against 25.5 s, so we left it. The rest needs Asio out of 21 headers, which was not tried.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: A VM of unknown tenant shares no memory.
 """A VM of the tenant red starts again with no --tenant, and so is alone. Its partner in red crashes, on the same host or
 another. It must get an error, and so must a partner when it crashes itself.
 
