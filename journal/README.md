@@ -37,7 +37,7 @@ and replace what the older ones below say on the same subjects.
 
 | Area | Entries |
 |---|---|
-| Getting in | [Safe sites](safe-sites.md), [generated code](generated-code.md), [spare stacks](spare-stacks.md), [standing aside](standing-aside.md), [containers' entry points](entry-points.md), [unseen calls](unseen-calls.md) |
+| Getting in | [Safe sites](safe-sites.md), [generated code](generated-code.md), [spare stacks](spare-stacks.md), [standing aside](standing-aside.md), [containers' entry points](entry-points.md), [unseen calls](unseen-calls.md), [safe patches or a net](safe-patches-or-a-net.md) |
 | Sockets | [No hold](no-hold.md), [splice goes to TCP](splice-goes-to-tcp.md), [upkeep](upkeep.md), [closing under a call](closing-under-a-call.md), [how connections end](how-connections-end.md), [changing hands](changing-hands.md), [the last byte](the-last-byte.md), [finding a set's heirs](finding-a-sets-heirs.md), [an audit of sleeps](audit-of-sleeps.md), [old suspicions about holders](old-suspicions-about-holders.md), [a last look at open resets](last-look-at-open-resets.md) |
 | The agent | [Proving a pair](proving-a-pair.md), [asking before a reset](asking-before-a-reset.md), [asking the peer's agent](asking-the-peers-agent.md), [lookalikes](lookalikes.md), [what a dead VM leaves](what-a-dead-vm-leaves.md), [the lock on links](the-lock-on-links.md), [a VM's life](a-vms-life.md), [containers' rows](containers-rows.md), [reloads](reloads.md), [suspicions about the agent](suspicions-about-the-agent.md) |
 | Checking | [A test for every bug](tests-for-every-bug.md), [the tests that changed](changed-tests-0.4.0.md) with their [second](changed-tests-0.4.0-second-check.md), [third](changed-tests-0.4.0-third-check.md), [fourth](changed-tests-0.4.0-fourth-check.md) and [fifth](changed-tests-0.4.0-fifth-check.md) checks, [the last record](the-last-record.md), [a stricter soak](a-stricter-soak.md), [the second soak](the-second-soak.md), [rare failures of the short run](rare-failures-of-the-short-run.md), [stalls after a queue](stalls-after-a-queue.md), [outside suites](outside-suites-0.4.0.md), [settling the promises](settling-the-promises.md), [what the fixes cost](cost-of-0.4.0.md) |

@@ -12,6 +12,9 @@ It also shows if the mask is set by libc's `syscall` function. One that `sigproc
 **Attempt.** We built the product with the question that a generator's process asks at each use of a ring, for every process. A script with such a `dup2` then passed.
 But `instructions.calls` failed, since each call on rings then makes a system call. That [makes it six times as slow](unseen_dup2_is_noticed_late.md), so it is not in the product.
 
+We then [built a net](../safe-patches-or-a-net.md) of Syscall User Dispatch, and the script passed. But to catch a `syscall` of libc's, the net must move all of those into stubs.
+Then gdb and perf find no blocked call's caller, and our test of signals and cancellation hung with glibc 2.41. So that is not in the product either.
+
 These were only reasoned about.
 
 | Cure | Why not |

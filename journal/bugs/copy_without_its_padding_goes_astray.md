@@ -1,7 +1,5 @@
 # A copy without its padding goes astray
 
-This bug is open.
-
 **Found by.** A model, as what is left of [a fix](copied_code_beside_threads_lands_in_another_stub.md).
 
 **Cause.** The copy's short jump leads to whatever follows it, with no fault that the guest could read.
@@ -16,6 +14,7 @@ Last we [built](../alternatives/remaining-faults/README.md) a long jump whose la
 But that byte then decides where the gate lies. Built as a program that is not position-independent, the script still failed, since a `ret` leads below address 0.
 With a comparison there, as in glibc's `read`, the gate lay 1.2 GB above the program and `sbrk` failed. By reading, a computed jump to that `syscall` would also go unseen. So it is not in the product.
 
-**What is left to try.** We know of nothing. Two bytes hold only a short jump, a trap, or the start of a long jump over bytes that either change or stay. A trap kills a thread that has `SIGSEGV` blocked, and the others are above.
+**Fix.** A short jump now leads only to a place within its own routine, which a conditional branch spans. glibc's `read` has such a place, and tcmalloc keeps its rings.
+A site of a program's own that only the padding behind its routine could serve is left alone, and keeps its process on TCP. [A long jump can still end in such padding](copy_that_ends_inside_a_jump_goes_astray.md).
 
-**Test.** `tests/bugs/loader/copy_without_its_padding_goes_astray.sh` is expected to fail.
+**Test.** `tests/bugs/loader/copy_without_its_padding_goes_astray.sh`

@@ -1,7 +1,5 @@
 # A distant sum in a large program goes astray
 
-This bug is open.
-
 **Found by.** A model, as what is left of [a fix](distant_sum_lands_in_moved_bytes.md).
 
 **Cause.** The gate must lie in the 4 MB below the program, which decides the two highest bytes of the distance. A landing there runs them as an instruction.
@@ -21,6 +19,7 @@ We [built two more](../alternatives/remaining-faults/README.md), and neither is 
 
 By reasoning, the longer room would also hide more instructions from breakpoints in ordinary programs.
 
-**What is left to try.** We know of no whole cure. A distance with only traps leads at least 64 MB down or 1.8 GB up, and such a program has no room below.
+**Fix.** Those attempts each had a part of it. The site is now patched only if every instruction that begins within its jump finds a trap there, and otherwise its process stays on TCP.
+That costs ordinary programs nothing, because the search picks the room with the fewest such instructions, and only their bytes need be traps. [The decision](../safe-patches-or-a-net.md) has the rest.
 
-**Test.** `tests/bugs/loader/distant_sum_in_large_program_goes_astray.sh` is expected to fail.
+**Test.** `tests/bugs/loader/distant_sum_in_large_program_goes_astray.sh`, which now has the larger programs and shorter instructions that defeated those attempts.

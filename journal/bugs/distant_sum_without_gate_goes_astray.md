@@ -1,7 +1,5 @@
 # A distant sum goes astray where a site has no gate
 
-This bug is open.
-
 **Found by.** A model, while it tried to fix [a like bug](distant_sum_in_large_program_goes_astray.md).
 
 **Cause.** With no free page for a gate, the site jumps straight to its stub. A landing in that jump runs its distance as an instruction.
@@ -12,6 +10,6 @@ We then built [the two attempts of the like bug](distant_sum_in_large_program_go
 With the longer room it passed, but failed again once its long instruction was split in two. Neither is in the product.
 That work showed that such a site [ignored even the traps that it had](site_without_gate_ignores_its_traps.md), which is fixed. So only a landing inside the jump's own five bytes is left.
 
-**What is left to try.** We know of no whole cure. Gates above the code were [tried and taken back](gate_stops_heap_at_2_gb.md), and a program can fill that space too.
+**Fix.** A site whose jump lies in one instruction needs no gate. Any other [gets one beside its stub, or is not patched](../safe-patches-or-a-net.md). A fixed mapping moves the gates that it would replace.
 
-**Test.** `tests/bugs/loader/distant_sum_without_gate_goes_astray.sh` is expected to fail.
+**Test.** `tests/bugs/loader/distant_sum_without_gate_goes_astray.sh`

@@ -20,6 +20,8 @@ We then [built a cure](../alternatives/remaining-faults/README.md) that moves th
 But a thread that starts a command waits in a stub with every signal blocked, and the fault kills it. A program that made a page of libc's writable beside such a thread died in 4 runs of 100, against none without the cure.
 Libraries that hook functions do just that, which is far likelier than this bug. So that is not in the product either.
 
+[A net of Syscall User Dispatch](../safe-patches-or-a-net.md) does not help, since libc must be patched under it too.
+
 **What is left to try.** We know of nothing. The copy's jump is fixed before any call of the program's, so its target must either always have been a trap or become one.
 
 **Test.** `tests/bugs/loader/early_copy_of_libcs_code_lands_in_another_stub.sh` is expected to fail.

@@ -68,7 +68,7 @@ endforeach()
 
 include(../support/pytest.cmake)
 add_fixture(go "import go_tools\nfor each in go_tools.TOOLCHAINS: go_tools.go(each, 'build', 'std')")
-add_fixture(libcs "import other_libcs\nother_libcs.old_glibc(), other_libcs.new_glibc()")
+add_fixture(libcs "from other_libcs import *\nold_glibc(), new_glibc(), new_musl(), new_busybox()")
 add_pytest(raw.c_programs test_c_programs.py)
 add_pytest(raw.unharmed test_unharmed.py TIMEOUT 1800)
 add_pytest(raw.surroundings test_surroundings.py)

@@ -207,12 +207,28 @@ TEST(Sites, AreLeftAloneIfTheFlagsAreReadAfterTheCall) {
 }
 
 TEST(Sites, LeaveAFunctionsFirstInstructionInPlace) {
-  // A call of: cmp %ecx, %eax; je; xor %eax, %eax; syscall; ret; and five bytes of padding.
-  const Bytes function = {0xe8, 1,    0,    0,    0,    0xc3, 0x39, 0xc8, 0x74, 4,
-                          0x31, 0xc0, 0x0f, 0x05, 0xc3, 0x0f, 0x1f, 0x44, 0,    0};
+  // A call of: cmp %ecx, %eax; je to the end; xor %eax, %eax; syscall; ret; five bytes of padding; ret.
+  const Bytes function = {0xe8, 1,    0,    0,    0,    0xc3, 0x39, 0xc8, 0x74, 10,  0x31,
+                          0xc0, 0x0f, 0x05, 0xc3, 0x0f, 0x1f, 0x44, 0,    0,    0xc3};
   const Site site = sites_in(function).at(0);
   EXPECT_EQ(site.before, 2);
-  EXPECT_EQ(site.padding, site.offset + 3);
+  EXPECT_EQ(site.to_jump, 3);
+}
+
+TEST(Sites, KeepTheirJumpsOutOfThePaddingBehindTheirRoutine) {
+  // The same, but the branch leads to the first `ret`.
+  const Bytes function = {0xe8, 1,    0,    0,    0,    0xc3, 0x39, 0xc8, 0x74, 4,
+                          0x31, 0xc0, 0x0f, 0x05, 0xc3, 0x0f, 0x1f, 0x44, 0,    0};
+  EXPECT_EQ(sites_in(function).at(0).to_jump, 0);
+}
+
+TEST(Sites, DisplaceNeighboursIfBranchesLandOnBothSides) {
+  // js and je to each side of a syscall, test %eax, %eax, and two moves of five bytes.
+  const Site site =
+      sites_in({0x78, 4, 0x74, 0, 0x0f, 0x05, 0x85, 0xc0, 0xb8, 1, 0, 0, 0, 0xb9, 1, 0, 0, 0}).at(0);
+  EXPECT_TRUE(site.redirectable());
+  EXPECT_EQ(site.before + site.after, 0);
+  EXPECT_EQ(site.displaced, 12);
 }
 
 TEST(Sites, TellOfInstructionsThatSetASegmentsBase) {

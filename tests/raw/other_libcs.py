@@ -1,4 +1,4 @@
-"""Builds a C program for a glibc other than this machine's."""
+"""Builds a C program for a libc other than this machine's."""
 
 import subprocess
 
@@ -12,7 +12,17 @@ def old_glibc():
 
 def new_glibc():
     """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it in one small function."""
-    return _unpacked_libc("trixie")
+    return _unpacked("libc6", "trixie")
+
+
+def new_musl():
+    """musl 1.2.5, from Debian 13, has tables of cases that lie end to end."""
+    return _unpacked("musl", "trixie") / "usr/lib/x86_64-linux-musl/libc.so"
+
+
+def new_busybox():
+    """So has that release's static BusyBox."""
+    return _unpacked("busybox-static", "trixie") / "usr/bin/busybox"
 
 
 def build_for_old_glibc(source, program, *more):
@@ -33,9 +43,9 @@ def _build(source, program, libraries, options):
     return program
 
 
-def _unpacked_libc(release):
+def _unpacked(package, release):
     """Fetches it once a build, from the mirror that apt uses, with lists of its own."""
-    folder = BUILD / "tests" / f"libc-{release}"
+    folder = BUILD / "tests" / f"{package}-{release}"
     with sole_use_of(folder.name):
         if not (folder / "root").exists():
             query = ["apt-get", "indextargets", "--format", "$(REPO_URI)", "Label: Debian"]
@@ -46,6 +56,6 @@ def _unpacked_libc(release):
             settings += [f"Dir::State::Lists={folder}/lists", f"Dir::Cache={folder}"]
             apt = ["apt-get", "-qq", "-oAPT::Sandbox::User=root", *(f"-o{setting}" for setting in settings)]
             subprocess.run([*apt, "update"], check=True)
-            subprocess.run([*apt, "download", f"libc6/{release}"], check=True, cwd=folder)
-            subprocess.run(["dpkg-deb", "-x", *folder.glob("libc6_*.deb"), folder / "root"], check=True)
+            subprocess.run([*apt, "download", f"{package}/{release}"], check=True, cwd=folder)
+            subprocess.run(["dpkg-deb", "-x", *folder.glob("*.deb"), folder / "root"], check=True)
     return folder / "root"

@@ -30,7 +30,7 @@ static long check(long result, const char* what) {
 long receive(int socket, void* buffer, size_t size) {
 #if defined(INLINE_READ) || defined(CRAMPED_READ)
 #ifdef CRAMPED_READ
-#define CALL "jmp 1f; 1: syscall; jmp 2f; 2:"
+#define CALL "clc; syscall; jc 1f; 1:"  // a stub would not keep the flags
 #else
 #define CALL "syscall"
 #endif

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import TEST_BIN
+from other_libcs import new_busybox, new_musl
 
 PORT = 7300
 BUSYBOX = "/bin/busybox"  # static
@@ -32,6 +33,21 @@ def test_static_and_musl_programs_use_rings_without_root(lab, folder, kind):
     lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
     with talk_on_rings(lab):
         assert lab.run("vm1", program, *ask(lab), user="nobody").stdout == "verified\n"
+
+
+def test_a_program_on_debian_13s_musl_uses_rings(lab, folder):
+    program, source = folder / "talker", Path(__file__).with_name("talker.c")
+    linker = f"-Wl,--dynamic-linker={new_musl()}"
+    subprocess.run(["musl-gcc", "-O2", source, linker, "-o", program], check=True)
+    lab.serve("vm0", PORT, program, "serve", PORT)
+    with talk_on_rings(lab):
+        assert lab.run("vm1", program, "spawn", program, *ask(lab)).stdout == "verified\n"
+
+
+def test_debian_13s_static_busybox_uses_rings(lab):
+    lab.serve("vm0", PORT, new_busybox(), "nc", "-ll", "-p", PORT, "-e", new_busybox(), "cat")
+    with lab.on_rings(at_least=1_000_000):
+        assert lab.run("vm1", talker("dynamic"), *ask(lab)).stdout == "verified\n"
 
 
 def test_a_program_gets_the_executable_stack_that_it_asks_for(lab):

@@ -3,12 +3,14 @@
 // Any bytes that look like a branch or an address are taken for one, since a mistake only costs a site some
 // room. jumps.hpp judges the addresses that a site's own function computes. Those that other code
 // computes are suspected only where the sum is plain to see.
+#include <bit>
 #include <utility>
 
 #include "front/common/byte_search.hpp"
 #include "front/common/instruction.hpp"
 #include "front/common/jumps.hpp"
 #include "front/common/sites.hpp"
+#include "front/common/system.hpp"
 
 namespace nearwire::front {
 namespace {
@@ -29,9 +31,8 @@ constexpr auto kMovedConstants = [](const uint8_t* at) {
 // How near a site with no unwind table an address must be, for a sum in other code to count.
 constexpr uint32_t kNear = 512;
 
-// Nothing shows where a table of jumps ends, so this bounds the time that is spent on those that follow it.
-// The tables of a site's own function are read to their ends.
-constexpr size_t kMostCases = 16384;
+// The file bytes that one word of a bitmap stands for, at a bit for each entry of a table.
+constexpr size_t kBytesInWord = 64 * sizeof(int32_t);
 
 constexpr uint32_t kNoCall = UINT32_MAX;
 
@@ -235,9 +236,23 @@ void Sites::mark_addresses_in_code(const FileImage& file) {
 }
 
 // Position-independent code keeps the cases of a switch as distances from their table.
-void Sites::mark_cases(Code table, uint64_t offset, size_t most) {
-  for (size_t index = 0; index < std::min(table.size() / sizeof(int32_t), most); ++index) {
+void Sites::mark_cases(Code table, uint64_t offset) {
+  for (size_t index = 0; index < table.size() / sizeof(int32_t); ++index) {
     if (!mark_landing(offset + value_at<int32_t>(table, index * sizeof(int32_t)), false)) return;
+  }
+}
+
+// A table ends where the next thing that the code names begins. Read further, the next table's distances
+// would lead all over other functions. `named` has a bit for each aligned place in the file.
+void Sites::mark_tables(std::span<const uint64_t> named, const FileImage& file) {
+  const uint64_t base = file.address_of(code_.data());
+  size_t end = file.bytes.size();
+  for (size_t word = named.size(); word-- > 0;) {
+    for (uint64_t bits = named[word]; bits != 0; bits ^= std::bit_floor(bits)) {
+      const size_t begin = word * kBytesInWord + (std::bit_width(bits) - 1) * sizeof(int32_t);
+      mark_cases(file.bytes.first(end).subspan(begin), file.address_of(&file.bytes[begin]) - base);
+      end = begin;
+    }
   }
 }
 
@@ -264,13 +279,22 @@ void Sites::mark_landings(const FileImage& file) {
   const bool has_guesses = !std::all_of(landings_, landings_ + count_,
                                         [](const Landings& each) { return each.function.is_exact; });
   if (has_guesses && file.headers != nullptr) read_symbols(file);
+  const size_t words = file.bytes.size() / kBytesInWord + 1;
+  auto* named = static_cast<uint64_t*>(guest::map_private(words * sizeof(uint64_t)));
+  complete_ &= named != nullptr;
+  if (named == nullptr) return;
   for_each_relative_address(code_, [&](uint8_t opcode, uint32_t offset, uint64_t end, uint64_t target) {
     mark_landing(target, opcode == 0xe8 || opcode == 0x8d);
     if (has_guesses && opcode == 0xe8 && target - end > kInnerCall) mark_boundary(target, offset);
     if (opcode == 0x8d || (opcode == 0xe8 && target == end)) mark_sum(target, end, false);
-    if (opcode == 0x8d && (base + target) % sizeof(int32_t) == 0)
-      mark_cases(file.loaded_from(base + target), target, kMostCases);
+    if (opcode != 0x8d || (base + target) % sizeof(int32_t) != 0) return;
+    if (const Code table = file.loaded_from(base + target); !table.empty()) {
+      const size_t place = table.data() - file.bytes.data();
+      named[place / kBytesInWord] |= uint64_t{1} << place % kBytesInWord / sizeof(int32_t);
+    }
   });
+  mark_tables({named, words}, file);
+  sys(SYS_munmap, named, words * sizeof(uint64_t));
   if (file.headers == nullptr) return;
   for_each_stored_address(file, [&](uint64_t address) { mark_landing(address - base, true); });
   mark_addresses_in_code(file);
@@ -319,6 +343,7 @@ void Sites::read_symbols(const FileImage& file) {
   }
 }
 
+// The tables of a site's own function are read for as long as they lead into the code, whatever is named.
 void Sites::judge_functions(const FileImage& file) {
   const uint64_t base = file.address_of(code_.data());
   Stretch last;
@@ -330,8 +355,7 @@ void Sites::judge_functions(const FileImage& file) {
       for_each_instruction(code_, function, [&](uint32_t at, const Instruction& next) {
         if (next.relative == 0 || code_[at + next.relative - 2] != 0x8d) return;
         const uint64_t table = uint64_t{at} + next.length + value_at<int32_t>(code_, at + next.relative);
-        if ((base + table) % sizeof(int32_t) == 0)
-          mark_cases(file.loaded_from(base + table), table, SIZE_MAX);
+        if ((base + table) % sizeof(int32_t) == 0) mark_cases(file.loaded_from(base + table), table);
       });
     }
     landings.are_computed |= strays;

@@ -3,6 +3,8 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstdlib>
 
 namespace nearwire::front {
 namespace {
@@ -72,6 +74,14 @@ bool runs_on_as_code(Code code, uint64_t offset) {
     offset += next.length;
   }
   return true;
+}
+
+uint8_t starts_within_jump(Code room) {
+  uint8_t starts = 0;
+  for (int at = 0; at < kJumpLength;
+       at += std::max<int>(decode(&room[at], room.data() + room.size()).length, 1))
+    starts |= 1U << at;
+  return starts & ~1U;
 }
 
 // Decodes from 15 consecutive addresses until one boundary is left. False if that takes it past `limit`.
@@ -209,23 +219,134 @@ int Listing::room_after(int wanted) const {
   return room;
 }
 
-bool Listing::is_unused_padding(int line) const {
-  const auto& [offset, earlier] = lines_[line - 1];
-  return (earlier.flow == Flow::kReturn || earlier.flow == Flow::kJump) &&
-         offset + earlier.length == lines_[line].offset && lines_[line].instruction.pads && !is_target(line);
+bool Listing::ends_flow(int line) const {
+  return lines_[line].instruction.flow == Flow::kReturn || lines_[line].instruction.flow == Flow::kJump;
 }
 
-// Gives 0 if there is none before the next site.
-uint32_t Listing::padding_for_jump() const {
-  for (int line = call_ + 1; line < count_ && lines_[line].instruction.flow != Flow::kSystemCall; ++line) {
-    if (is_unused_padding(line) && lines_[line].instruction.length >= kJumpLength) return lines_[line].offset;
+bool Listing::is_unused_padding(int line) const {
+  const auto& [offset, earlier] = lines_[line - 1];
+  return ends_flow(line - 1) && offset + earlier.length == lines_[line].offset &&
+         lines_[line].instruction.pads && !is_target(line);
+}
+
+// Whether a conditional branch nearby leads over the start of this line, which then lies within a routine.
+bool Listing::is_spanned(int line) const {
+  return std::any_of(lines_, lines_ + count_, [this, at = long{lines_[line].offset}](const Line& each) {
+    const long from = each.offset;
+    const long to = from + each.instruction.length + each.instruction.immediate;
+    return each.instruction.flow == Flow::kConditional && std::abs(to - offset_) <= kReach &&
+           std::min(from, to) < at && at <= std::max(from, to);
+  });
+}
+
+// Those of the fewest instructions from this line on that hold two long jumps, or 0. Only the last may
+// branch, and only nearby. So they grow by little as they move.
+int Listing::bytes_to_displace(int line) const {
+  int bytes = 0;
+  for (int next = line; next < count_ && (next == line || !is_target(next)); ++next) {
+    const Instruction& each = lines_[next].instruction;
+    const bool branches = (each.flow == Flow::kConditional || each.flow == Flow::kJump) && !each.odd;
+    if ((!each.movable && !branches) || landings_.functions.has(distance_of(next))) break;
+    bytes += each.length;
+    const int grown = bytes + (branches ? kLongBranchLength - each.length : 0);
+    if (bytes >= 2 * kJumpLength)
+      return bytes <= kMostDisplaced && grown + kJumpLength <= kMostBefore ? bytes : 0;
+    if (each.flow != Flow::kNext) break;
   }
   return 0;
+}
+
+// A line between the site's neighbours that passes the test, or 0. It lies within the site's routine, since a
+// copy of that must not lack the long jump.
+template <typename Test>
+int Listing::find_nearby(uint32_t free_from, Test test) const {
+  for (const int step : {1, -1}) {
+    for (int line = call_ + step; line > 0 && line + 1 < count_; line += step) {
+      const auto& [offset, instruction] = lines_[line];
+      const int crossed = step > 0 ? line : line + 1;
+      const bool may_be_border = lines_[crossed].instruction.pads || ends_flow(crossed - 1) ||
+                                 landings_.functions.has(distance_of(crossed));
+      if (instruction.flow == Flow::kSystemCall || offset < free_from ||
+          std::abs(distance_of(line)) >= Landings::kAhead || (may_be_border && !is_spanned(crossed)))
+        break;
+      if (test(line)) return line;
+    }
+  }
+  return 0;
+}
+
+bool Listing::has_padding_behind_routine() const {
+  for (int line = call_ + 1; line < count_ && lines_[line].instruction.flow != Flow::kSystemCall; ++line) {
+    if (is_unused_padding(line) && lines_[line].instruction.length >= kJumpLength) return true;
+  }
+  return false;
+}
+
+bool Listing::use_padding(Site& site, uint32_t free_from) const {
+  const int found = find_nearby(free_from, [this](int line) {
+    return is_unused_padding(line) && lines_[line].instruction.length >= kJumpLength;
+  });
+  if (found != 0) site.to_jump = static_cast<int16_t>(distance_of(found));
+  return found != 0;
+}
+
+// With a long jump over the `syscall` itself, and over as little after it as may be.
+bool Listing::cover_call(Site& site, uint32_t free_from) const {
+  constexpr int kWanted = kJumpLength - kSystemCallLength;
+  const int after = room_before(kWanted, free_from) < kWanted ? room_after(kWanted) : 0;
+  const int before = room_before(kWanted - after, free_from);
+  if (before + after < kWanted) return false;
+  site.before = static_cast<uint8_t>(before);
+  site.after = static_cast<uint8_t>(after);
+  return true;
+}
+
+// The `syscall` becomes a short jump, so branches may land on both sides of it.
+void Listing::displace_neighbours(Site& site, uint32_t free_from) const {
+  const int found = find_nearby(free_from, [this](int line) { return bytes_to_displace(line) != 0; });
+  if (found == 0) return;
+  site.to_jump = static_cast<int16_t>(distance_of(found) + kJumpLength);
+  site.displaced = static_cast<uint8_t>(bytes_to_displace(found));
+}
+
+// Each instruction that begins within the jump needs a trap in that byte of the distance. The lower those
+// bytes are, the more places there are for a gate. So this prefers a room with none, then one that leaves the
+// next instruction to breakpoints, and then the lowest.
+void Listing::plan_exposed(Site& site, uint32_t free_from) const {
+  constexpr int kWanted = kJumpLength - kSystemCallLength;
+  const auto highest_start = [this](int before) {
+    return std::bit_width(unsigned{starts_within_jump(code_.subspan(offset_ - before))});
+  };
+  int best = 0;
+  for (int before = room_before(kWanted, free_from); before >= kWanted && before <= kMostBefore;) {
+    if (best == 0 || highest_start(before) < highest_start(best)) best = before;
+    const int more = room_before(before + 1, free_from);
+    before = more > before ? more : 0;
+  }
+  site.before = static_cast<uint8_t>(best);
+  if (best != 0 && highest_start(best) == 0) return;
+  const int least = room_before(kShortJumpLength, free_from);
+  const bool takes_short_jump =
+      least >= kShortJumpLength && (starts_within_jump(code_.subspan(offset_ - least)) & 2) == 0;
+  if (takes_short_jump && use_padding(site, free_from)) {
+    site.before = static_cast<uint8_t>(least);
+    return;
+  }
+  if (best != 0 && highest_start(best) < (landings_.is_low ? kJumpLength - 1 : kJumpLength)) return;
+  // A long jump would not survive a breakpoint after this call, nor one in that padding a copy.
+  if (best == 0 && takes_short_jump && has_padding_behind_routine()) return;
+  if (room_after(kWanted) >= kWanted && (best == 0 || highest_start(0) < highest_start(best))) {
+    site.before = 0;
+    site.after = static_cast<uint8_t>(room_after(kWanted));
+  } else if (best == 0 && !cover_call(site, free_from)) {
+    use_padding(site, free_from);
+  }
 }
 
 void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
   list(offset_ + kSystemCallLength, offset_ + kReach);
   landings_ = landings;
+  site = Site::at(offset_);
   site.number = static_cast<int16_t>(number());
   if (landings_.are_computed) {
     // Some builds of glibc take a lock inside printf, which has computed jumps.
@@ -236,18 +357,19 @@ void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
   if (offset_ < free_from || landings_.functions.has(0) ||
       (returns && !flags_are_dead(code_, offset_ + kSystemCallLength)))
     return;
-  // Best is a `syscall` that stays, where debuggers and profilers can find its caller.
-  int before = room_before(kJumpLength, free_from);
-  int after = 0;
-  if (before >= kShortJumpLength && before < kJumpLength) site.padding = padding_for_jump();
-  if (before < kJumpLength && site.padding == 0) {
-    constexpr int kWanted = kJumpLength - kSystemCallLength;
-    after = before < kWanted ? room_after(kWanted) : 0;
-    before = room_before(kWanted - after, free_from);
-    if (before + after < kWanted) return;
+  if (landings_.is_exposed) {
+    plan_exposed(site, free_from);
+    site.is_exposed = 1;
+    site.number = Site::kAnyNumber;
+    return;
   }
-  site.before = static_cast<uint8_t>(before);
-  site.after = static_cast<uint8_t>(after);
+  // Best is a `syscall` that stays, where debuggers and profilers can find its caller.
+  const int before = room_before(kJumpLength, free_from);
+  if (before >= kJumpLength || (before >= kShortJumpLength && use_padding(site, free_from))) {
+    site.before = static_cast<uint8_t>(before);
+  } else if (!cover_call(site, free_from) && !use_padding(site, free_from)) {
+    displace_neighbours(site, free_from);
+  }
 }
 
 }  // namespace nearwire::front

@@ -13,6 +13,10 @@ namespace nearwire::front {
 bool follows_its_number(Code code, uint32_t offset);
 bool runs_on_as_code(Code code, uint64_t offset);
 
+// A bit for each byte of a long jump at `room`, past its first, at which one of the room's instructions
+// begins.
+uint8_t starts_within_jump(Code room);
+
 class Listing {
  public:
   enum class Verdict { kNotSystemCall, kSystemCall, kDoubtful };
@@ -50,8 +54,17 @@ class Listing {
   [[nodiscard]] int oddities() const;
   [[nodiscard]] int room_before(int wanted, uint32_t free_from) const;
   [[nodiscard]] int room_after(int wanted) const;
+  [[nodiscard]] bool ends_flow(int line) const;
   [[nodiscard]] bool is_unused_padding(int line) const;
-  [[nodiscard]] uint32_t padding_for_jump() const;
+  [[nodiscard]] bool is_spanned(int line) const;
+  [[nodiscard]] int bytes_to_displace(int line) const;
+  template <typename Test>
+  [[nodiscard]] int find_nearby(uint32_t free_from, Test test) const;
+  [[nodiscard]] bool has_padding_behind_routine() const;
+  bool use_padding(Site& site, uint32_t free_from) const;
+  bool cover_call(Site& site, uint32_t free_from) const;
+  void displace_neighbours(Site& site, uint32_t free_from) const;
+  void plan_exposed(Site& site, uint32_t free_from) const;
 
   Code code_;
   uint32_t offset_ = 0;

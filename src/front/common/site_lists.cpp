@@ -12,7 +12,7 @@ namespace nearwire::front {
 namespace {
 
 // To be changed with the layout of a list, or with what the search finds.
-constexpr uint64_t kFormat = 20;
+constexpr uint64_t kFormat = 21;
 
 constexpr const char* kRootsCache = "/var/cache/nearwire";
 constexpr const char* kRootsFolder = "/var/cache/nearwire/sites";

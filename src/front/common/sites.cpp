@@ -65,7 +65,7 @@ Sites::Sites(Code code, const FileImage& file) : code_(code), complete_(code.siz
   landings_ = work_->landings;
   mark_landings(file);
   plan();
-  if (file.headers != nullptr) plan_for_any_landing(file);
+  if (file.headers != nullptr && expose(file)) plan();
 }
 
 void Sites::plan() {
@@ -80,16 +80,19 @@ void Sites::plan() {
 
 // No program can know the layout of a shared libc, and Go's compiler computes no address in a function. A
 // static program's own code cannot be told from its libc's, except that it must name what it computes from.
-void Sites::plan_for_any_landing(const FileImage& file) {
+// Returns whether any site is exposed.
+bool Sites::expose(const FileImage& file) {
   const bool has_runtime = std::ranges::any_of(all(), is_runtimes);
-  if (has_runtime && (!file.headers->is_program() || file.headers->is_go())) return;
+  if (has_runtime && (!file.headers->is_program() || file.headers->is_go())) return false;
   if (has_runtime) expose_named_functions(file);
+  bool is_any = false;
   for (size_t index = 0; index < count_; ++index) {
-    Site& site = work_->sites[index];
-    if ((has_runtime && !landings_[index].is_exposed) || must_stay_as_it_is(site)) continue;
-    site.is_exposed = 1;
-    site.number = Site::kAnyNumber;
+    bool& is_exposed = landings_[index].is_exposed;
+    is_exposed = (is_exposed || !has_runtime) && !must_stay_as_it_is(work_->sites[index]);
+    is_any |= is_exposed;
+    landings_[index].is_low = file.headers->header().e_type == ET_EXEC;
   }
+  return is_any;
 }
 
 Sites::~Sites() {
@@ -112,8 +115,7 @@ void Sites::consider(uint32_t offset) {
     bases_set_ |= work_->listing.base_set_at(code_, offset);
   } else if (code_[offset] == 0xcd ? work_->listing.is_instruction_at(code_, offset)
                                    : work_->listing.read(code_, offset) != Listing::Verdict::kNotSystemCall) {
-    work_->sites[count_++] = {
-        .offset = offset, .number = Site::kAnyNumber, .before = 0, .after = 0, .padding = 0, .is_exposed = 0};
+    work_->sites[count_++] = Site::at(offset);
   }
 }
 

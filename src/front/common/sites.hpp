@@ -21,6 +21,10 @@ using Code = std::span<const uint8_t>;
 inline constexpr int kSystemCallLength = 2;
 inline constexpr int kJumpLength = 5;
 inline constexpr int kShortJumpLength = 2;
+inline constexpr int kLongBranchLength = 6;
+// What a stub can hold: the bytes from before its `syscall`, and those that are displaced.
+inline constexpr int kMostBefore = 22;
+inline constexpr int kMostDisplaced = 14;
 
 // It has no default values, since lists of these are read from files.
 struct Site {
@@ -28,23 +32,32 @@ struct Site {
 
   uint32_t offset;  // of the `syscall`, in the code
   int16_t number;   // of the call, if every path to it sets the same
-  // The instructions that can move away, to make room for a jump: their bytes on each side. Nothing lands
-  // among them, and no function begins with them. Both are 0 if there is not enough room, if the flags are
-  // read after the call, or if this may not be code at all.
+  // The instructions that can move away, to make room for a jump: their bytes on each side. No known landing
+  // lies among them, and no function begins with them.
   uint8_t before;
   uint8_t after;
-  // If not 0, the room holds only a short jump to this offset, where unused padding takes the long one.
-  uint32_t padding : 31;
+  // If not 0, the room holds only a short jump. The long one lies this far from the `syscall`, within the
+  // same routine: in unused padding, or among instructions that are displaced for it.
+  int16_t to_jump;
+  // The bytes of those. They begin with a jump to their new place, and the site's long jump follows that.
+  uint8_t displaced;
   // Code anywhere may compute an address in it, which no search can foresee. So it must survive any landing.
-  uint32_t is_exposed : 1;
+  uint8_t is_exposed;
+
+  // One of which nothing more is known.
+  static Site at(uint32_t offset) { return {offset, kAnyNumber, 0, 0, 0, 0, 0}; }
 
   // Whether a jump fits before the `syscall`, which can then stay where it is.
-  [[nodiscard]] bool keeps_call() const { return before >= kJumpLength || padding != 0; }
-  [[nodiscard]] bool redirectable() const { return before + after > 0; }
+  [[nodiscard]] bool keeps_call() const { return before >= (to_jump != 0 ? kShortJumpLength : kJumpLength); }
+  // False if there is no room, if the flags are read after the call, or if this may not be code at all.
+  [[nodiscard]] bool redirectable() const { return before + after > 0 || to_jump != 0; }
   // The bytes that its redirection may change lie from `begin` to `end`.
-  [[nodiscard]] uint32_t begin() const { return offset - before; }
+  [[nodiscard]] uint32_t begin() const {
+    return offset + std::min(-before, to_jump - (displaced != 0 ? kJumpLength : 0));
+  }
   [[nodiscard]] uint32_t end() const {
-    return padding != 0 ? padding + kJumpLength : offset + kSystemCallLength + after;
+    const int after_jump = to_jump + std::max(kJumpLength, displaced - kJumpLength);
+    return offset + std::max(kSystemCallLength + after, to_jump != 0 ? after_jump : 0);
   }
   [[nodiscard]] Code bytes_in(Code code) const { return code.subspan(begin(), end() - begin()); }
 };
@@ -100,6 +113,7 @@ struct Landings {
   Set functions;  // those that may be a function's first instruction, where tracers put their probes
   bool are_computed = false;  // so there may be any others
   bool is_exposed = false;    // as in Site
+  bool is_low = false;        // the code has a fixed address, with little space below it
   Function function;
 };
 
@@ -151,7 +165,7 @@ class Sites {
   void consider(uint32_t offset);
   bool is_instruction_at(uint32_t offset);
   void plan();
-  void plan_for_any_landing(const FileImage& file);
+  bool expose(const FileImage& file);
   // landings.cpp has these. The last gives false for an offset outside the code.
   void mark_landings(const FileImage& file);
   void expose_named_functions(const FileImage& file);
@@ -161,7 +175,8 @@ class Sites {
   void judge_functions(const FileImage& file);
   void mark_addresses_in_code(const FileImage& file);
   void mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum);
-  void mark_cases(Code table, uint64_t offset, size_t most);
+  void mark_tables(std::span<const uint64_t> named, const FileImage& file);
+  void mark_cases(Code table, uint64_t offset);
   bool mark_landing(uint64_t offset, bool may_begin_function);
 
   Code code_;

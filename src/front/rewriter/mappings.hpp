@@ -11,7 +11,7 @@ namespace nearwire::front {
 
 inline bool may_change_code(long number) {
   return number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect ||
-         number == SYS_madvise || number == SYS_shmat || number == SYS_personality;
+         number == SYS_madvise || number == SYS_shmat || number == SYS_brk || number == SYS_personality;
 }
 
 // For one of those calls. Returns its result, or kPass.

@@ -46,7 +46,7 @@ asm(".text; rooms: zero: .long 0; .fill 64, 1, 0x90\n"
     "around: xor %eax, %eax; syscall; mov %rax, %rax; ret\n"
     "branch: xor %eax, %eax; test %edi, %edi; js 1f; mov %edi, %edi; syscall; 1: ret\n"
     "operand: mov %rdx, %rdx; mov zero(%rip), %eax; syscall; ret\n"
-    "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall; ret; nopl 1(%rax, %rax, 1); end:");
+    "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall; test %eax, %eax; js 1f; ret; nopl 1(%rax, %rax, 1); 1: ret; end:");
 void *take_tail(void *routine) {
   int s = warm_connection();
   prctl(PR_SET_DUMPABLE, 0);  // as after dropping root, which closes /proc/self/mem
