@@ -70,10 +70,11 @@ void Domain::add_option(const char* option, const std::string& value) {
     set(ensure(root(), "qemu:commandline").append_child("qemu:arg"), "value", word);
 }
 
-// Those whose ids begin so.
+// Those whose ids begin so, and a monitor on that chardev.
 void Domain::remove_options(const char* id) {
   const std::string values = fmt::format(
-      R"(qemu:commandline/qemu:arg[contains(@value, 'id={0}') or contains(@value, '"id":"{0}')])", id);
+      R"(qemu:commandline/qemu:arg[contains(@value, 'id={0}') or contains(@value, '"id":"{0}') or @value = 'chardev:{0}'])",
+      id);
   remove(fmt::format("{0} | {0}/preceding-sibling::*[1]", values));
 }
 
@@ -121,10 +122,12 @@ void Domain::prepare(const control::VmSpec& vm, unsigned port_count) {
     if (!root().select_node(fmt::format("devices/*/alias[@name = 'ua-nearwire{}']", number).c_str()))
       add_root_port(number);
   }
-  if (has_own_monitor()) return;
+  // Release 0.5.0 wrote -mon, which QEMU 11.1 deprecates.
+  const std::string old_form = fmt::format("qemu:commandline/*[starts-with(@value, 'id={},')]", kMonitorId);
+  if (has_own_monitor() && !root().select_node(old_form.c_str())) return;
   remove_options(kMonitorId);
   add_option("-chardev", fmt::format("socket,id={},path={},server=on,wait=off", kMonitorId, monitor()));
-  add_option("-mon", fmt::format("id={0},chardev={0},mode=control", kMonitorId));
+  add_option("-qmp", fmt::format("chardev:{}", kMonitorId));
 }
 
 // libvirt never learns what the agent plugs in. It is told that the port takes no hot plug, so that it puts

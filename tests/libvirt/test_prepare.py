@@ -49,6 +49,22 @@ def test_a_clone_does_not_start_with_the_monitor_of_its_original(rig, host):
     assert host.virsh("domuuid", vm.name).strip() not in host.virsh("dumpxml", "clone")
 
 
+def test_the_monitor_of_release_0_5_0_is_rewritten_or_taken_out(rig, host):
+    vm = rig.define(host)
+    host.libvirt("prepare", vm.name, "--address", vm.address, "--apply")
+    new = definition(vm)
+    old = new.replace("'-qmp'", "'-mon'")
+    old = old.replace("chardev:nearwire-monitor", "id=nearwire-monitor,chardev=nearwire-monitor,mode=control")
+    assert "'-mon'" in old and "'-mon'" not in new
+    host.virsh("define", "/dev/stdin", input=old)
+    assert "libvirt-domains" not in host.complaints()
+    host.libvirt("prepare", vm.name, "--apply")
+    assert definition(vm) == new
+    host.virsh("define", "/dev/stdin", input=old)
+    host.libvirt("prepare", vm.name, "--undo", "--apply")
+    assert "qemu:arg" not in definition(vm)
+
+
 def test_doctor_names_a_missing_hook(rig, host):
     host.libvirt("prepare", rig.define(host).name, "--address", "10.77.0.9", "--apply")
     host.call("mv", HOOK, "/etc/hook")

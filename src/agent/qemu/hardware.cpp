@@ -36,6 +36,19 @@ void close_image(Monitor& monitor, const char* name) {
   if (has_image(monitor, name)) monitor.execute("blockdev-del", {{"node-name", name}});
 }
 
+// QEMU can open the file by the path that `use` gets, until that returns.
+void lend_file(Monitor& monitor, int file, const std::function<void(const std::string& path)>& use) {
+  const int set = monitor.execute("add-fd", json::object(), file).at("fdset-id");
+  std::exception_ptr error;
+  try {
+    use(fmt::format("/dev/fdset/{}", set));
+  } catch (const std::exception&) {
+    error = std::current_exception();
+  }
+  monitor.execute("remove-fd", {{"fdset-id", set}});
+  if (error) std::rethrow_exception(error);
+}
+
 void set_capability(Monitor& monitor, const char* name, bool state) {
   const json capability{{"capability", name}, {"state", state}};
   monitor.execute("migrate-set-capabilities", {{"capabilities", json::array({capability})}});
@@ -228,15 +241,13 @@ void Hardware::forbid_migration() {
   const base::Descriptor image(
       base::check(memfd_create("nearwire-vmdk", MFD_CLOEXEC), "cannot make a memfd"));
   const std::string path = fmt::format("/proc/self/fd/{}", image.get());
-  const int set =
-      monitor_.execute("add-fd", json::object(), base::open_file(path, O_RDONLY).get()).at("fdset-id");
-  const std::string file = fmt::format("/dev/fdset/{}", set);
-  base::write_file(path, fmt::format(kImage, file));
-  monitor_.execute("blockdev-add", {{"driver", "vmdk"},
-                                    {"node-name", migration_blocker()},
-                                    {"read-only", true},
-                                    {"file", {{"driver", "file"}, {"filename", file}}}});
-  monitor_.execute("remove-fd", {{"fdset-id", set}});
+  lend_file(monitor_, base::open_file(path, O_RDONLY).get(), [&](const std::string& file) {
+    base::write_file(path, fmt::format(kImage, file));
+    monitor_.execute("blockdev-add", {{"driver", "vmdk"},
+                                      {"node-name", migration_blocker()},
+                                      {"read-only", true},
+                                      {"file", {{"driver", "file"}, {"filename", file}}}});
+  });
   if (!is_migration_forbidden()) base::fail("this QEMU cannot be kept from migrating the VM");
   close_image(monitor_, kSnapshotBlocker);
 }
@@ -266,10 +277,17 @@ Hardware::Status Hardware::status() {
           migration.value("error-desc", "")};
 }
 
-std::string Hardware::uri_of(const Transport& transport, int flags) {
-  if (transport.file.empty()) return transport.uri;
-  monitor_.execute("getfd", {{"fdname", "nearwire-state"}}, base::open_file(transport.file, flags).get());
-  return "fd:nearwire-state";
+// QEMU may have no right to open the file. Release 11 takes none by `fd:`, and those before 8.2 have no
+// `file:`.
+void Hardware::begin_transfer(const char* command, const Transport& transport, int flags) {
+  const auto begin = [&](const std::string& uri) { monitor_.execute(command, {{"uri", uri}}); };
+  if (transport.file.empty()) return begin(transport.uri);
+  const base::Descriptor file = base::open_file(transport.file, flags);
+  if (monitor_.execute("query-version").at("qemu").at("major") < 10) {
+    monitor_.execute("getfd", {{"fdname", "nearwire-state"}}, file.get());
+    return begin("fd:nearwire-state");
+  }
+  lend_file(monitor_, file.get(), [&](const std::string& path) { begin("file:" + path); });
 }
 
 void Hardware::send(const Transport& target) {
@@ -278,7 +296,7 @@ void Hardware::send(const Transport& target) {
   // With a return path, QEMU runs on unless the other has loaded the whole VM.
   for (const char* name : {"return-path", kAsksBeforeLastStep})
     set_capability(monitor_, name, target.file.empty());
-  monitor_.execute("migrate", {{"uri", uri_of(target, O_WRONLY | O_TRUNC)}});
+  begin_transfer("migrate", target, O_WRONLY | O_TRUNC);
 }
 
 void Hardware::allow_last_step() {
@@ -293,7 +311,7 @@ void Hardware::receive(const Transport& source) {
   if ((source.uri + source.file).empty() || migration.contains("socket-address") ||
       migration.contains("status"))
     return;
-  monitor_.execute("migrate-incoming", {{"uri", uri_of(source, O_RDONLY)}});
+  begin_transfer("migrate-incoming", source, O_RDONLY);
 }
 
 void Hardware::quit_if_empty() {

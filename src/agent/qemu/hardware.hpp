@@ -81,7 +81,7 @@ class Hardware {
   bool remove_chardev(const std::string& id);
   void find_port(const std::string& id);
   void borrow_bells();
-  std::string uri_of(const Transport& transport, int flags);
+  void begin_transfer(const char* command, const Transport& transport, int flags);
   void plug(uint32_t device, int memory, std::span<const base::Descriptor> bells);
   [[nodiscard]] const char* migration_blocker() const;
   [[nodiscard]] bool is_libvirts() const { return port_id_.starts_with("ua-"); }
