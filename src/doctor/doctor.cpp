@@ -22,6 +22,7 @@
 #include "doctor/real_vms.hpp"
 #include "doctor/reconnecting.hpp"
 #include "doctor/rerouting.hpp"
+#include "doctor/restarts.hpp"
 
 namespace nearwire::doctor {
 namespace {
@@ -214,6 +215,8 @@ std::vector<Check> checks_of_host(const std::string& config_file,
        "leave those VMs alone."},
       {"reconnecting", kWarning, true, [=] { return check_reconnecting(folders); },
        "Keep those connections open. One that carries a single request ends too soon for rings."},
+      {"restarts", kWarning, true, [=] { return check_restarts(folders); },
+       "Restart those programs when you can. They keep their connections until then."},
       {"configuration", kFailed, true, [=] { return check_configuration(config_file, folders); },
        "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
       {"agent", kWarning, true, [=] { return check_agents(folders); },
