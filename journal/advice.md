@@ -8,7 +8,7 @@ The bars were the results published in [bytedance/Service-Affinity-Scheduling](h
 ## One model for two kinds of routing
 
 If callers choose a local replica and replicas stay evenly loaded, the part of two services' traffic that can stay on a host is the smaller of their shares of VMs there. That is the repository's measure.
-If each VM keeps calling the same VMs, the same formula holds with groups of one, and the problem is a graph's partition. So there is one search. Each pair is weighed by [its forecast](forecast.md).
+If each VM keeps calling the same VMs, the same formula holds with groups of one, and the problem is a graph's partition. So there is one search. Each pair is weighed by its messages, since [the forecast](forecast.md) that once weighed it was false.
 
 ## Why no library
 
@@ -45,4 +45,4 @@ The heat was chosen on M1, so only the others are untuned.
 
 - With no limit on moves, a gathered cell may end on a host that had few of its VMs, which takes more moves than it need.
 - Where hosts are full, an exchange overfills one of them for a moment. The list says which moves do.
-- The patches for Kubernetes have been parsed and not applied. What its scheduler makes of them is unmeasured.
+- [The patches for Kubernetes](kubernetes-patches.md) have an entry of their own.

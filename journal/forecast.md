@@ -1,5 +1,35 @@
 # Forecasting the saving
 
+**The forecast is deleted.** The next two sections say why, and the rest describes it as it was in release 0.5.0.
+
+## Why it went
+
+A model, in the part of an operator, tried it on ten chains of stock software. Eight saved less than its lowest figure. The whole shop saved 2% where `assess` had promised 10 to 39%, and `status` claimed up to 101 cores for two programs on two.
+The constants had been fitted to programs that do little but send messages. Local TCP was 11% of that shop's CPU time.
+
+| In its place | Verdict |
+|---|---|
+| New constants, fitted to stock software | They would be as wrong for the next kind of program |
+| The VMs' time in the kernel, as an upper bound | It is none. The tables below have savings of 1.28 times that, since homes save time outside the kernel. For that shop it is 38%, which misleads as much as the forecast did |
+| A profile of the kernel's TCP functions | It measures TCP's share, but not the wake-ups that rings save or what the library costs. It needs perf events and the kernel's symbols. We did not build it |
+| **Only what is measured** | Chosen. The commands show shares of messages and bytes, and the cores in use. A saving takes a comparison of the two paths |
+
+`advise` now weighs a pair by its messages, which is also what it reports.
+SHARE in `status` was of all the bytes ever counted, and read 99.8% with nothing on rings. A fading mean would keep its last ratio while nothing is sent, so it is now the difference of two readings.
+
+## Which connections get rings
+
+Three Python threads each opened a connection to a fresh Redis, made some requests 1.5 ms apart, and closed it. Each row is one run of 12 s on a busy machine.
+
+| Requests on a connection | 25 | 40 | 60 | 100 | 150 | 200 |
+|---|---|---|---|---|---|---|
+| Messages on rings | 0% | 91% | 95% | 97% | 98% | 98% |
+
+So `assess` asks for 60 messages, which is 30 requests, of a connection that does not last.
+
+Our first runs gave under 1% at every length up to 400 requests. There the same Redis had first served 8 s of clients that were not under Nearwire. That probably raises its threshold to the top, from which it sinks only to the first level
+whose offers come too late to pay, and rises again. We have not confirmed that cause.
+
 ## The problem
 
 `assess` and `advise` say how many cores rings would save, and `status` and `traffic` how many they save now. The constants in src/traffic/forecast.cpp began as guesses.

@@ -10,7 +10,6 @@ namespace nearwire::advice {
 namespace {
 
 using traffic::Flow;
-using traffic::Saving;
 using traffic::View;
 
 Resources resources(double cores, double memory_bytes, double vms) {
@@ -18,24 +17,12 @@ Resources resources(double cores, double memory_bytes, double vms) {
           std::llround(vms)};
 }
 
-// Whether rings would carry it if both ends were on one host.
-bool suits_rings(const View& view, const Flow& flow) {
+// Its messages a second, if rings would carry them with both ends on one host.
+double worth_of(const View& view, const Flow& flow) {
   static const std::set<std::string_view> passing{"", traffic::kRemote, "on_rings", "pairing", "migrating"};
-  return flow.client.is_vm() && flow.server.is_vm() && passing.contains(flow.reason) &&
-         view.vms[flow.client.vm].tenant == view.vms[flow.server.vm].tenant;
-}
-
-// By flow.
-std::vector<Saving> savings_if_local(const View& view) {
-  const std::vector<traffic::Forecast> forecasts = traffic::forecasts_for(view);
-  std::vector<Saving> savings;
-  for (const Flow& flow : view.flows) {
-    Saving& saving = savings.emplace_back();
-    if (!suits_rings(view, flow)) continue;
-    for (const size_t end : {flow.client.vm, flow.server.vm})
-      saving += forecasts[end].on_rings(flow.per_second);
-  }
-  return savings;
+  const bool suits_rings = flow.client.is_vm() && flow.server.is_vm() && passing.contains(flow.reason) &&
+                           view.vms[flow.client.vm].tenant == view.vms[flow.server.vm].tenant;
+  return suits_rings ? flow.per_second.messages : 0;
 }
 
 // Unless a rule lists hosts, a tenant's VMs go only where that tenant is already, or where nobody is.
@@ -109,8 +96,7 @@ class Services {
   std::map<std::pair<std::set<size_t>, std::string>, Id> zones_;
 };
 
-Problem problem_of(const View& view, const Rules& rules, const std::vector<Saving>& savings,
-                   bool prefer_same_host) {
+Problem problem_of(const View& view, const Rules& rules, bool prefer_same_host) {
   Problem problem;
   for (const Rules::Host& host : rules.hosts)
     problem.hosts.push_back(resources(host.cores, host.memory_bytes, host.vms));
@@ -120,8 +106,9 @@ Problem problem_of(const View& view, const Rules& rules, const std::vector<Savin
   problem.vms.resize(view.vms.size());
   Services services(view, rules, problem);
   for (const auto& [name, vms] : replicas) {
+    const bool is_group = prefer_same_host && !rules.called_singly.contains(std::string(name.second));
     for (const Id vm : vms) {
-      if (!prefer_same_host || vm == vms.front()) problem.groups.emplace_back();
+      if (!is_group || vm == vms.front()) problem.groups.emplace_back();
       problem.groups.back().vms.push_back(vm);
       const Rules::Vm& rule = rules.vms[vm];
       problem.vms[vm] = {static_cast<Id>(problem.groups.size() - 1), static_cast<Id>(problem.services.size()),
@@ -131,11 +118,12 @@ Problem problem_of(const View& view, const Rules& rules, const std::vector<Savin
     services.add(vms);
   }
   std::vector<std::map<Id, double>> worths(problem.groups.size());
-  for (size_t index = 0; index < view.flows.size(); ++index) {
-    if (savings[index].likely <= 0) continue;
-    const Id client = problem.vms[view.flows[index].client.vm].group;
-    const Id server = problem.vms[view.flows[index].server.vm].group;
-    if (client != server) worths[server][client] = worths[client][server] += savings[index].likely;
+  for (const Flow& flow : view.flows) {
+    const double worth = worth_of(view, flow);
+    if (worth <= 0) continue;
+    const Id client = problem.vms[flow.client.vm].group;
+    const Id server = problem.vms[flow.server.vm].group;
+    if (client != server) worths[server][client] = worths[client][server] += worth;
   }
   for (Id group = 0; group < worths.size(); ++group) {
     for (const auto& [partner, worth] : worths[group])
@@ -180,32 +168,30 @@ std::vector<Move> moves_in_order(const View& view, const Problem& problem, const
 }  // namespace
 
 Advice advise(const View& view, const Rules& rules, bool prefer_same_host, const Search& search) {
-  const std::vector<Saving> savings = savings_if_local(view);
-  const Problem problem = problem_of(view, rules, savings, prefer_same_host);
+  const Problem problem = problem_of(view, rules, prefer_same_host);
   const Placement goal = find_placement(problem, search);
   Advice advice;
   traffic::Shares before;
   double local_after = 0;
+  double gain = 0;                             // in messages a second that rings can carry
   std::map<std::pair<Id, Id>, double> shares;  // by groups
   std::map<std::pair<std::string_view, std::string_view>, double> affinities;
-  for (size_t index = 0; index < view.flows.size(); ++index) {
-    const Flow& flow = view.flows[index];
-    const double share_before = view.is_local(flow) ? 1 : 0;
-    double share = share_before;
-    if (savings[index].likely > 0) {
-      const std::pair groups(problem.vms[flow.client.vm].group, problem.vms[flow.server.vm].group);
+  for (const Flow& flow : view.flows) {
+    before.add(view, flow);
+    if (!flow.client.is_vm() || !flow.server.is_vm()) continue;
+    const double worth = worth_of(view, flow);
+    const std::pair groups(problem.vms[flow.client.vm].group, problem.vms[flow.server.vm].group);
+    double share = goal.host_of(flow.client.vm) == goal.host_of(flow.server.vm) ? 1 : 0;
+    // Replicas that call each other, as a database's do, mean a certain one.
+    if (worth > 0 && groups.first != groups.second) {
       const auto [entry, is_new] = shares.try_emplace(groups);
       if (is_new) entry->second = goal.local_share(groups.first, groups.second);
-      // Replicas that call each other, as a database's do, mean a certain one.
-      const bool are_together = goal.host_of(flow.client.vm) == goal.host_of(flow.server.vm);
-      share = groups.first != groups.second ? entry->second : are_together ? 1 : 0;
-      if (share > 0 && groups.first != groups.second)
-        affinities[{view.vms[flow.client.vm].service, view.vms[flow.server.vm].service}] +=
-            savings[index].likely * share;
+      share = entry->second;
+      if (share > 0)
+        affinities[{view.vms[flow.client.vm].service, view.vms[flow.server.vm].service}] += worth * share;
     }
-    before.add(view, flow);
     local_after += share * flow.per_second.messages;
-    advice.cores_saved += savings[index] * (share - share_before);
+    gain += worth * (share - (view.is_local(flow) ? 1 : 0));
   }
   advice.prefers_same_host = prefer_same_host;
   advice.local_share_before = before.local_share();
@@ -213,15 +199,14 @@ Advice advise(const View& view, const Rules& rules, bool prefer_same_host, const
   advice.settings = settings_that_pay(view);
   advice.silent_hosts = view.silent_hosts;
   // Callers may keep more local today than evenly loaded replicas would allow.
-  if (advice.cores_saved.likely <= 1e-9) {
+  if (gain <= 1e-9 * before.all) {
     advice.local_share_after = advice.local_share_before;
-    advice.cores_saved = {};
     return advice;
   }
   advice.moves = moves_in_order(view, problem, goal);
-  for (const auto& [pair, cores] : affinities)
-    advice.affinities.push_back({std::string(pair.first), std::string(pair.second), cores});
-  std::ranges::stable_sort(advice.affinities, std::greater(), &Affinity::cores_saved);
+  for (const auto& [pair, messages] : affinities)
+    advice.affinities.push_back({std::string(pair.first), std::string(pair.second), messages});
+  std::ranges::stable_sort(advice.affinities, std::greater(), &Affinity::messages_per_second);
   return advice;
 }
 

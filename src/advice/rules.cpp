@@ -48,7 +48,7 @@ double size_in(const toml::node& node) {
 // Narrows `chosen` to those whose field equals or matches a pattern in the node, which may be a list.
 template <typename Item>
 void narrow(std::vector<size_t>& chosen, const std::vector<Item>& items, std::string Item::*field,
-            const toml::node& node, std::string_view what) {
+            const toml::node& node, std::string_view what, Rules& rules) {
   std::vector<const toml::node*> patterns{&node};
   if (node.is_array()) {
     patterns.clear();
@@ -65,7 +65,10 @@ void narrow(std::vector<size_t>& chosen, const std::vector<Item>& items, std::st
       matched.insert(index);
       has_match = true;
     }
-    if (!has_match) refuse(*each, "no {} matches \"{}\"", what, pattern);
+    if (!has_match) {
+      rules.unmatched.push_back(fmt::format("{}:{}: no {} matches \"{}\"", *each->source().path,
+                                            each->source().begin.line, what, pattern));
+    }
   }
   chosen.assign(matched.begin(), matched.end());
 }
@@ -78,7 +81,7 @@ std::vector<size_t> all_below(size_t count) {
 
 void apply_to_hosts(const toml::table& rule, const traffic::View& view, Rules& rules) {
   std::vector<size_t> chosen = all_below(view.hosts.size());
-  if (rule.contains("name")) narrow(chosen, view.hosts, &traffic::Host::name, rule.at("name"), "host");
+  if (rule.contains("name")) narrow(chosen, view.hosts, &traffic::Host::name, rule.at("name"), "host", rules);
   const auto set = [&](double Rules::Host::*field, double value) {
     for (const size_t host : chosen) rules.hosts[host].*field = value;
   };
@@ -100,7 +103,7 @@ void apply_to_vms(const toml::table& rule, traffic::View& view, Rules& rules) {
       {"name", &traffic::Vm::name}, {"service", &traffic::Vm::service}, {"tenant", &traffic::Vm::tenant}};
   std::vector<size_t> chosen = all_below(view.vms.size());
   for (const auto& [key, field] : selectors) {
-    if (rule.contains(key)) narrow(chosen, view.vms, field, rule.at(key), fmt::format("VM's {}", key));
+    if (rule.contains(key)) narrow(chosen, view.vms, field, rule.at(key), fmt::format("VM's {}", key), rules);
   }
   const auto set = [&](auto field, const auto& value) {
     for (const size_t vm : chosen) rules.vms[vm].*field = value;
@@ -118,7 +121,7 @@ void apply_to_vms(const toml::table& rule, traffic::View& view, Rules& rules) {
     } else if (key == "hosts") {
       set(&Rules::Vm::hosts, rules.lists.size());
       narrow(rules.lists.emplace_back(all_below(view.hosts.size())), view.hosts, &traffic::Host::name, node,
-             "host");
+             "host", rules);
     } else if (key == "replicas_of") {
       for (const size_t vm : chosen) view.vms[vm].service = text_in(node, key);
     } else if (!selectors.contains(key)) {
@@ -149,7 +152,8 @@ Rules defaults_for(const traffic::View& view) {
 Rules read_rules(const std::filesystem::path& file, traffic::View& view) try {
   Rules rules = defaults_for(view);
   if (file.empty()) return rules;
-  for (const toml::table document = toml::parse(base::read_file(file)); const auto& [key, node] : document) {
+  for (const toml::table document = toml::parse(base::read_file(file), file.native());
+       const auto& [key, node] : document) {
     if ((key != "hosts" && key != "vms") || !node.is_array_of_tables())
       refuse(node, "{} is outside a rule, each of which begins with [[hosts]] or [[vms]]", key.str());
     for (const toml::node& rule : *node.as_array())

@@ -25,10 +25,12 @@ struct Rules {
   std::vector<Host> hosts;
   std::vector<Vm> vms;
   std::vector<std::vector<size_t>> lists;  // of hosts, sorted
+  std::set<std::string> called_singly{};   // services whose callers cannot prefer a replica on their own host
+  std::vector<std::string> unmatched{};    // a complaint for each pattern that matches nothing, with its line
 };
 
 // With no file, the rules are the defaults. The file may rename services in the view. Throws an error that
-// names the line of a rule which is malformed or matches nothing.
+// names the line of a rule which is malformed.
 Rules read_rules(const std::filesystem::path& file, traffic::View& view);
 
 }  // namespace nearwire::advice

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "assess/usage.hpp"
+#include "guest/socket/prospects.hpp"
 #include "sockets/traffic.hpp"
 #include "traffic/services.hpp"
 
@@ -21,13 +22,18 @@ constexpr std::chrono::milliseconds kBetweenReadings{100};
 constexpr std::chrono::seconds kBetweenSearches{1};
 // About as much as a connection carries before the guest offers it.
 constexpr uint64_t kWorthwhileSegments = 8;
-constexpr uint64_t kWorthwhileBytes = 65536;
+// A service whose connections end before they have paid for their rings stops offering them. One pays if it
+// lasts, or if it carries so many messages, with one more for each kBytesPerPoint. journal/forecast.md has
+// the measurements.
+constexpr double kLastingSeconds = guest::Prospects::kShortestLife / 1e3;
+constexpr double kMessagesToPay = 1.5 * guest::kPointsForSlot;
 
 // One end of a connection.
 struct End {
   const Place* place;
   sockets::Traffic::Connection latest;
   Amount sent;          // while it was watched
+  double first_at;      // the time of the first reading that found it
   double open_at = -1;  // the time of the last reading that found it open
 };
 
@@ -37,15 +43,17 @@ struct Unseen {
   uint64_t connections = 0;
 };
 
-using Programs = std::unordered_map<uint64_t, std::string>;  // by inode
-
 struct Record {
   std::map<uint64_t, End> ends;  // by cookie
   std::map<const Place*, Unseen> unseen;
-  Programs programs;
+  Holders holders;
   double seconds = 0;
 
   [[nodiscard]] bool has_closed(const End& end) const { return end.open_at < seconds; }
+  [[nodiscard]] Holder holder_of(const End& end) const {
+    const auto found = holders.find(end.latest.inode);
+    return found == holders.end() ? Holder{"?"} : found->second;
+  }
 };
 
 void take_reading(const Place& place, sockets::TrafficReader& reader, Record& record) {
@@ -53,7 +61,8 @@ void take_reading(const Place& place, sockets::TrafficReader& reader, Record& re
   record.unseen[&place].sent += traffic.unseen;
   record.unseen[&place].connections += traffic.opened;
   for (const auto& connection : traffic.connections) {
-    End& end = record.ends.try_emplace(connection.cookie, End{&place, connection, {}}).first->second;
+    End& end =
+        record.ends.try_emplace(connection.cookie, End{&place, connection, {}, record.seconds}).first->second;
     // A closed socket has no inode to find its program by, so the last record of it while open is kept.
     if (connection.inode != 0) std::tie(end.latest, end.open_at) = std::pair(connection, record.seconds);
     end.sent += connection.recent;
@@ -61,12 +70,12 @@ void take_reading(const Place& place, sockets::TrafficReader& reader, Record& re
 }
 
 // A search can take seconds on a host with many descriptors, and the readings must not wait for it.
-Programs search_for_programs(std::future<void> end) {
-  Programs programs;
-  add_programs(programs);
-  for (bool more = true; more; add_programs(programs))
+Holders search_for_holders(std::future<void> end) {
+  Holders holders;
+  add_holders(holders);
+  for (bool more = true; more; add_holders(holders))
     more = end.wait_for(kBetweenSearches) == std::future_status::timeout;
-  return programs;
+  return holders;
 }
 
 Record watch(const std::vector<Place>& places, std::chrono::duration<double> length) {
@@ -74,9 +83,9 @@ Record watch(const std::vector<Place>& places, std::chrono::duration<double> len
   readers.reserve(places.size());
   for (const Place& place : places) readers.emplace_back(place.netns.get());
   Record record;
-  std::future<Programs> programs;
+  std::future<Holders> holders;
   std::promise<void> end;  // It is destroyed first, so an error ends the search too.
-  programs = std::async(std::launch::async, search_for_programs, end.get_future());
+  holders = std::async(std::launch::async, search_for_holders, end.get_future());
   const auto began = Clock::now();
   for (bool more = true; more;) {
     record.seconds = std::chrono::duration<double>(Clock::now() - began).count();
@@ -86,7 +95,7 @@ Record watch(const std::vector<Place>& places, std::chrono::duration<double> len
     if (more) std::this_thread::sleep_for(kBetweenReadings);
   }
   end.set_value();
-  record.programs = programs.get();
+  record.holders = holders.get();
   return record;
 }
 
@@ -154,12 +163,20 @@ class Peers {
   std::map<Key, const End*> by_flow_;
 };
 
-const char* class_of(const End& end, const End* peer) {
+// A large message takes many segments, and it counts by its bytes.
+double points_in(const sockets::Traffic::Connection& life) {
+  return sockets::messages_in({life.sent, life.segments}, life.segment_bytes) +
+         sockets::messages_in({life.received, life.received_segments}, life.segment_bytes) +
+         static_cast<double>(life.sent + life.received) / guest::kBytesPerPoint;
+}
+
+const char* class_of(const End& end, const End* peer, const Record& record) {
   if (peer == nullptr) return "remote";
-  if (!end.place->is_vm || !peer->place->is_vm) return "host";
-  const bool is_worthwhile = end.sent.segments + peer->sent.segments >= kWorthwhileSegments ||
-                             end.latest.sent + end.latest.received >= kWorthwhileBytes;
-  return is_worthwhile ? "rings" : "short";
+  const pid_t holder = record.holder_of(end).pid;
+  if (!end.place->is_vm || !peer->place->is_vm || (holder != 0 && holder == record.holder_of(*peer).pid))
+    return "host";
+  const bool lasts = end.open_at - end.first_at >= std::min(kLastingSeconds, record.seconds);
+  return points_in(end.latest) >= (lasts ? kWorthwhileSegments : kMessagesToPay) ? "rings" : "short";
 }
 
 json shares_of(const Amount& part, const Amount& whole) {
@@ -192,37 +209,16 @@ json ranked(const Pairs& pairs, const Amount& whole) {
   return list;
 }
 
-// What a place sends and receives, in a second.
-struct Load {
-  traffic::Sent all;
-  traffic::Sent for_rings;
-};
-
-traffic::Sent per_second(const Amount& sent, uint32_t segment_bytes, const Record& record) {
-  return traffic::Sent{static_cast<double>(sent.bytes), sockets::messages_in(sent, segment_bytes)} *
-         (1 / record.seconds);
-}
-
-json forecast(const Record& record, std::map<const Place*, Load>& loads,
-              std::map<ino_t, traffic::Usage> usages) {
-  traffic::SavingsByService savings;
+json usage_of(const std::vector<Place>& places, std::map<ino_t, traffic::Usage> usages) {
   double cores = 0;
   double kernel_cores = 0;
-  for (const auto& [place, unseen] : record.unseen) {
-    if (!place->is_vm) continue;
-    const traffic::Usage& usage = usages[inode_of_netns(place->netns.get())];
+  for (const Place& place : places) {
+    if (!place.is_vm) continue;
+    const traffic::Usage& usage = usages[inode_of_netns(place.netns.get())];
     cores += usage.cores;
     kernel_cores += usage.kernel_cores;
-    Load& load = loads[place];
-    load.all += per_second(unseen.sent, sockets::kUsualSegmentBytes, record) * 2;
-    traffic::Saving saving = traffic::Forecast(usage, load.all).on_rings(load.for_rings);
-    saving +=
-        traffic::Forecast::of_short_connections(static_cast<double>(unseen.connections) / record.seconds);
-    savings.add(place->name, load.for_rings.messages, saving);
   }
-  json report = savings.json();
-  report.update({{"cores", cores}, {"kernel_cores", kernel_cores}});
-  return report;
+  return {{"cores", cores}, {"kernel_cores", kernel_cores}};
 }
 
 }  // namespace
@@ -233,36 +229,30 @@ json assess(const std::vector<Place>& places, std::chrono::duration<double> leng
   auto usages = usage_between(processes, read_processes());
   attribute_unseen(record);
   const Peers peers(record);
-  const auto party_of = [&](const End& end) {
-    const auto program = record.programs.find(end.latest.inode);
-    return Party{end.place->name, program == record.programs.end() ? "?" : program->second};
-  };
+  const auto party_of = [&](const End& end) { return Party{end.place->name, record.holder_of(end).program}; };
   Amount whole;
   for (const auto& [place, unseen] : record.unseen) whole += unseen.sent;
   std::map<std::string, Amount> classes{{"rings", {}}, {"remote", {}}, {"host", {}}, {"short", whole}};
   Pairs pairs;
-  std::map<const Place*, Load> loads;
+  traffic::MessagesByService services;
   for (const auto& [cookie, end] : record.ends) {
     const End* peer = peers.of(end);
-    const std::string kind = class_of(end, peer);
+    const std::string kind = class_of(end, peer, record);
     classes[kind] += end.sent;
     whole += end.sent;
-    // A peer elsewhere is taken to send as much as it is sent.
-    const traffic::Sent sent = per_second(end.sent, end.latest.segment_bytes, record);
-    for (const Place* place : {end.place, peer != nullptr ? peer->place : end.place}) {
-      loads[place].all += sent;
-      if (kind == "rings") loads[place].for_rings += sent;
-    }
     if (kind != "rings") continue;
+    for (const Place* place : {end.place, peer->place})
+      services.add(place->name, sockets::messages_in(end.sent, end.latest.segment_bytes) / record.seconds);
     Pair& pair = pairs[std::minmax(party_of(end), party_of(*peer))];
     pair.sent += end.sent;
     ++pair.ends;
   }
   json report{{"seconds", record.seconds},
               {"vms", std::ranges::count(places, true, &Place::is_vm)},
-              {"pairs", ranked(pairs, whole)}};
+              {"pairs", ranked(pairs, whole)},
+              {"services", services.json()}};
   for (const auto& [kind, amount] : classes) report["classes"][kind] = shares_of(amount, whole);
-  report.update(forecast(record, loads, std::move(usages)));
+  report.update(usage_of(places, std::move(usages)));
   return report;
 }
 

@@ -10,7 +10,7 @@ namespace nearwire::assess {
 
 // Watches the places, and returns what `nearwire assess --json` prints:
 //   {"seconds", "vms", "pairs": [{"ends": [{"vm", "program"}, ...], "connections", SHARES}], "classes":
-//   {CLASS: {SHARES}}, "cores", "kernel_cores"}, with the members of traffic::SavingsByService.
+//   {CLASS: {SHARES}}, "cores", "kernel_cores", "services": as in traffic::MessagesByService}.
 // SHARES are "bytes", "messages", "byte_share" and "message_share". A message is a TCP segment with data. The
 // classes are "rings", "remote", "host" and "short". The pairs make up "rings", and the busiest comes first.
 nlohmann::json assess(const std::vector<Place>& places, std::chrono::duration<double> length);

@@ -81,14 +81,14 @@ std::vector<Place> places_at(const std::vector<std::string>& paths) {
   return places;
 }
 
-void add_programs(std::unordered_map<uint64_t, std::string>& programs) {
+void add_holders(Holders& holders) {
   constexpr std::string_view kSocket = "socket:[";
   for (const fs::path& process : processes()) {
-    const std::string program = program_of(process);
+    const Holder holder{program_of(process), std::stoi(process.filename())};
     for (const fs::path& descriptor : entries_of(process / "fd")) {
       std::error_code closed;
       const std::string target = fs::read_symlink(descriptor, closed);
-      if (target.starts_with(kSocket)) programs.emplace(std::stoull(target.substr(kSocket.size())), program);
+      if (target.starts_with(kSocket)) holders.emplace(std::stoull(target.substr(kSocket.size())), holder);
     }
   }
 }

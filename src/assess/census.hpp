@@ -22,7 +22,13 @@ std::vector<Place> places_on_this_machine();
 // The namespaces at these paths, named after their files.
 std::vector<Place> places_at(const std::vector<std::string>& paths);
 
-// Adds the name of a program that holds each socket, by the socket's inode.
-void add_programs(std::unordered_map<uint64_t, std::string>& programs);
+struct Holder {
+  std::string program;
+  pid_t pid = 0;
+};
+using Holders = std::unordered_map<uint64_t, Holder>;  // by the socket's inode
+
+// Adds a process that holds each socket.
+void add_holders(Holders& holders);
 
 }  // namespace nearwire::assess

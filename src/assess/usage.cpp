@@ -14,11 +14,33 @@ namespace nearwire::assess {
 namespace {
 
 // Go's linker puts this note within a program's first pages.
-bool is_go(const fs::path& process) {
+bool has_note_of_go(const fs::path& file) {
   using namespace std::string_view_literals;
   std::string start(8192, '\0');
-  std::ifstream(process / "exe").read(start.data(), std::ssize(start));
+  std::ifstream(file).read(start.data(), std::ssize(start));
   return start.find("\4\0\0\0Go\0\0"sv) != std::string::npos;
+}
+
+// Under Nearwire's loader, the program is among the few files that the process has mapped.
+bool is_go(const fs::path& process) {
+  constexpr size_t kMostMappings = 64;
+  std::error_code gone;
+  if (!fs::read_symlink(process / "exe", gone).filename().native().starts_with("nearwire-loader"))
+    return has_note_of_go(process / "exe");
+  std::ifstream maps(process / "maps");
+  size_t left = kMostMappings;
+  for (std::string line; left > 0 && std::getline(maps, line);) {
+    uint64_t from = 0;
+    uint64_t to = 0;
+    char dash = 0;
+    std::string rights;
+    std::istringstream(line) >> std::hex >> from >> dash >> to >> rights;
+    if (rights != "r-xp") continue;
+    --left;
+    const fs::path file = process / "map_files" / fmt::format("{:x}-{:x}", from, to);
+    if (fs::is_regular_file(file, gone) && has_note_of_go(file)) return true;
+  }
+  return false;
 }
 
 bool has_variable(const fs::path& process, std::string_view prefix) {
@@ -58,12 +80,26 @@ ProcessReading read_processes() {
     const auto at = [&](Field field) { return std::stod(fields[field - kState]); };
     const double kernel = (at(kKernel) + at(kChildrensKernel)) * tick;
     reading.processes.push_back(
-        {netns, kernel + (at(kUser) + at(kChildrensUser)) * tick, kernel,
+        {std::stoi(process.filename()), netns, kernel + (at(kUser) + at(kChildrensUser)) * tick, kernel,
          static_cast<uint64_t>(at(kPages)) * getpagesize(), static_cast<uint32_t>(at(kThreads)),
          printable(line.substr(name, rest - name)),
          at(kThreads) > 1 && is_go(process) && !has_variable(process, "GOMAXPROCS=")});
   }
   return reading;
+}
+
+void divide_shared_memory(ProcessReading& reading, std::chrono::steady_clock::time_point deadline) {
+  constexpr std::string_view kField = "Pss:";
+  std::map<ino_t, size_t> counts;
+  for (const auto& process : reading.processes) ++counts[process.netns];
+  std::ranges::sort(reading.processes, std::greater(), &ProcessReading::Process::memory_bytes);
+  for (auto& process : reading.processes) {
+    if (counts[process.netns] == 1 || std::chrono::steady_clock::now() >= deadline) continue;
+    std::ifstream sums(fmt::format("/proc/{}/smaps_rollup", process.pid));
+    for (std::string line; std::getline(sums, line);) {
+      if (line.starts_with(kField)) process.memory_bytes = 1024 * std::stoull(line.substr(kField.size()));
+    }
+  }
 }
 
 // A child's time passes to its parent, so a namespace's sum only falls when a process from outside ends.

@@ -12,10 +12,11 @@ namespace nearwire::assess {
 
 struct ProcessReading {
   struct Process {
+    pid_t pid;
     ino_t netns;
     double seconds;         // of CPU time, with that of the children which it has waited for
     double kernel_seconds;  // a part of those
-    uint64_t memory_bytes;
+    uint64_t memory_bytes;  // resident
     uint32_t threads;
     std::string program;
     bool is_unlimited_go;
@@ -26,6 +27,10 @@ struct ProcessReading {
 };
 
 ProcessReading read_processes();
+
+// Counts a page that several processes share only once. The kernel walks their page tables for that, so this
+// takes the largest first, and leaves those that it has not reached by the deadline.
+void divide_shared_memory(ProcessReading& reading, std::chrono::steady_clock::time_point deadline);
 
 // By the inode of the namespace.
 std::map<ino_t, traffic::Usage> usage_between(const ProcessReading& before, const ProcessReading& after);

@@ -32,7 +32,7 @@ std::string report_text(const json& report) {
   std::vector<Row> classes{{"TCP TRAFFIC", "MESSAGES/S", "SHARE", "BYTES/S", "SHARE"}};
   for (const auto& [key, words] : {std::pair{"rings", "would use rings"},
                                    {"remote", "leaves this host"},
-                                   {"host", "has an end outside any VM"},
+                                   {"host", "is outside VMs, or within one process"},
                                    {"short", "is on short connections"}}) {
     classes.push_back(with_shares({words}, report.at("classes").at(key), seconds));
   }
@@ -49,11 +49,11 @@ std::string report_text(const json& report) {
   }
   if (!pairs.empty()) text += '\n' + table_text(rows, "<<<<>>>>>");
   if (pairs.size() > kMostPairs) text += fmt::format("--json lists all {} pairs.\n", pairs.size());
-  const traffic::Saving saving = report.at("cores_saved");
-  text += fmt::format("\nThese VMs use {:.2f} cores, of which Nearwire would save {}.{}\n",
-                      report.at("cores").get<double>(), saving.text(),
-                      saving.low < 0 ? " Below zero, it would cost more than it saves." : "");
-  return report.at("services").empty() ? text : text + '\n' + table_of_savings(report.at("services")).text();
+  text += fmt::format(
+      "\nThese VMs use {:.2f} cores, {:.2f} of them in the kernel, where TCP is one cost among others.\n",
+      report.at("cores").get<double>(), report.at("kernel_cores").get<double>());
+  const json& services = report.at("services");
+  return services.empty() ? text : text + '\n' + table_of_messages(services, "MESSAGES/S FOR RINGS").text();
 }
 
 void run(const Options& options) {
@@ -62,8 +62,7 @@ void run(const Options& options) {
   const auto places =
       options.namespaces.empty() ? assess::places_on_this_machine() : assess::places_at(options.namespaces);
   const json report = assess::assess(places, std::chrono::duration<double>(options.seconds));
-  std::cout << (options.json ? report.dump(2, ' ', false, json::error_handler_t::replace) + '\n'
-                             : report_text(report));
+  std::cout << (options.json ? json_text(report) : report_text(report));
 }
 
 const Command kAssess([](CLI::App& nearwire) {

@@ -33,8 +33,7 @@ const Command kDoctor([](CLI::App& nearwire) {
     const auto findings = doctor::examine(*config_file, agents.folders(), inside->count() > 0);
     const bool ok = std::ranges::count(findings, doctor::Outcome::kFailed, &doctor::Finding::outcome) == 0;
     const json report{{"ok", ok}, {"checks", findings}};
-    std::cout << (*as_json ? report.dump(2, ' ', false, json::error_handler_t::replace) + '\n'
-                           : findings_text(findings));
+    std::cout << (*as_json ? json_text(report) : findings_text(findings));
     if (!ok) throw CLI::RuntimeError(1);
   });
 });

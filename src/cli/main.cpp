@@ -1,8 +1,10 @@
 #include <exception>
 #include <iostream>
+#include <sstream>
 
 #include "cli/command.hpp"
 #include "cli/plain_words.hpp"
+#include "cli/table.hpp"
 
 namespace {
 
@@ -34,7 +36,9 @@ int main(int argc, char** argv) {
   try {
     return run(argc, argv);
   } catch (const std::exception& error) {
-    std::cerr << "nearwire: " << error.what() << '\n';
+    // An error may quote a name from a file or a VM.
+    std::istringstream lines(std::string("nearwire: ") + error.what());
+    for (std::string line; std::getline(lines, line);) std::cerr << nearwire::cli::printable(line) + '\n';
     return 1;
   }
 }

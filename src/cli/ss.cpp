@@ -57,7 +57,7 @@ std::string connections_json(const Folders& folders, const json& status,
                              const std::vector<std::string>& vms) {
   json connections = control::combined_connections(folders, status, vms);
   explain_forked_children(connections);
-  return connections.dump(2) + '\n';
+  return json_text(connections);
 }
 
 const Command kSs([](CLI::App& nearwire) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <thread>
 
 #include "agent/reports/causes.hpp"
 #include "cli/agent_options.hpp"
@@ -15,7 +16,29 @@ namespace {
 
 using nlohmann::json;
 
-Row row_of(std::string name, std::string vms, const json& totals, std::string budget, std::string notes) {
+// SHARE is of what is sent in this time.
+constexpr std::chrono::milliseconds kWatch{500};
+
+struct Bytes {
+  double on_rings = 0;
+  double on_tcp = 0;
+};
+
+Bytes bytes_in(const json& totals) {
+  return {totals.at("shm_bytes"), static_cast<double>(control::all_tcp_bytes(totals))};
+}
+
+// A host's totals fall if it loses them.
+Bytes sent_between(const json& host_before, const json& host_after) {
+  if (host_before.contains("error")) return {};
+  const Bytes before = bytes_in(host_before.at("totals"));
+  const Bytes after = bytes_in(host_after.at("totals"));
+  return {std::max(after.on_rings - before.on_rings, 0.0), std::max(after.on_tcp - before.on_tcp, 0.0)};
+}
+
+Row row_of(std::string name, std::string vms, const json& totals, const Bytes& recent, std::string budget,
+           std::string notes) {
+  const Bytes overall = bytes_in(totals);
   const auto size_of = [&](const char* key) { return size_text(totals.value(key, 0.0)); };
   return {std::move(name),
           std::move(vms),
@@ -24,7 +47,8 @@ Row row_of(std::string name, std::string vms, const json& totals, std::string bu
           size_of("local_tcp_bytes"),
           size_of("remote_tcp_bytes"),
           size_of("unseen_tcp_bytes"),
-          share_text(totals.at("shm_bytes"), static_cast<double>(control::all_tcp_bytes(totals))),
+          share_text(recent.on_rings, recent.on_tcp),
+          share_text(overall.on_rings, overall.on_tcp),
           size_of("shm_memory_bytes"),
           fmt::format("{:.1f} s", totals.value("spin_nanoseconds", 0.0) / 1e9),
           std::move(budget),
@@ -65,42 +89,37 @@ std::string reasons_text(const json& reasons) {
   return ranked.empty() ? "" : '\n' + table_text(rows, "><<");
 }
 
-// An agent counts what each VM writes, so both ends' saving goes to the writer.
-json savings_in(const json& status) {
-  traffic::SavingsByService savings;
+json writers_in(const json& status) {
+  traffic::MessagesByService services;
   for (const json& host : status.at("hosts")) {
-    for (const json& vm : host.value("vms", json::array())) {
-      const traffic::Sent written{vm.value("shm_bytes_per_second", 0.0),
-                                  vm.value("shm_messages_per_second", 0.0)};
-      savings.add(vm.at("name"), written.messages, traffic::Forecast().on_rings(written * 2));
-    }
+    for (const json& vm : host.value("vms", json::array()))
+      services.add(vm.at("name"), vm.value("shm_messages_per_second", 0.0));
   }
-  return savings.json();
+  return services.json();
 }
 
-std::string savings_text(const json& status) {
-  if (status.at("services").empty()) return "";
-  return fmt::format("\nRings now save {} cores. `nearwire traffic` has the pairs.\n\n{}",
-                     status.at("cores_saved").get<traffic::Saving>().text(),
-                     table_of_savings(status.at("services")).text());
-}
-
-std::string status_text(const json& status) {
+std::string status_text(const json& earlier, const json& status) {
   std::vector<Row> rows{{"HOST", "VMS", "ON RINGS", "RING BYTES", "LOCAL TCP", "REMOTE", "UNSEEN", "SHARE",
-                         "MEMORY", "SPUN", "BUDGET"}};
+                         "OVERALL", "MEMORY", "SPUN", "BUDGET"}};
   size_t vms = 0;
-  for (const json& host : status.at("hosts")) {
+  Bytes all;
+  for (size_t index = 0; index < status.at("hosts").size(); ++index) {
+    const json& host = status.at("hosts").at(index);
     if (host.contains("error")) {
-      rows.push_back({host.at("host"), "", "", "", "", "", "", "", "", "", "", "agent is down"});
+      rows.push_back({host.at("host"), "", "", "", "", "", "", "", "", "", "", "", "agent is down"});
       continue;
     }
+    const Bytes recent = sent_between(earlier.at("hosts").at(index), host);
+    all = {all.on_rings + recent.on_rings, all.on_tcp + recent.on_tcp};
     vms += host.at("vms").size();
-    rows.push_back(row_of(host.at("host"), std::to_string(host.at("vms").size()), host.at("totals"),
+    rows.push_back(row_of(host.at("host"), std::to_string(host.at("vms").size()), host.at("totals"), recent,
                           size_text(host.at("budget_bytes")), notes_on(host)));
   }
   if (status.at("hosts").size() > 1)
-    rows.push_back(row_of("all", std::to_string(vms), status.at("totals"), "", ""));
-  return table_text(rows, "<>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) + savings_text(status);
+    rows.push_back(row_of("all", std::to_string(vms), status.at("totals"), all, "", ""));
+  const json writers = writers_in(status);
+  return table_text(rows, "<>>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) +
+         (writers.empty() ? "" : '\n' + table_of_messages(writers, "RING WRITES/S").text());
 }
 
 const Command kStatus([](CLI::App& nearwire) {
@@ -109,11 +128,17 @@ const Command kStatus([](CLI::App& nearwire) {
   CLI::Option* as_metrics =
       command->add_flag("--prometheus")->description("Print Prometheus metrics")->excludes(as_json);
   command->callback([=, agents = AgentChoice(*command)] {
-    json status = control::combined_status(agents.folders(), control::Freshness::kNow);
-    status.update(savings_in(status));
-    std::cout << (*as_json      ? status.dump(2) + '\n'
-                  : *as_metrics ? control::prometheus_text(status.at("hosts").get<std::vector<json>>())
-                                : status_text(status));
+    const auto folders = agents.folders();
+    json status = control::combined_status(folders, control::Freshness::kNow);
+    if (*as_json) {
+      status["services"] = writers_in(status);
+      std::cout << json_text(status);
+    } else if (*as_metrics) {
+      std::cout << control::prometheus_text(status.at("hosts").get<std::vector<json>>());
+    } else {
+      std::this_thread::sleep_for(kWatch);
+      std::cout << status_text(status, control::combined_status(folders, control::Freshness::kNow));
+    }
   });
 });
 

@@ -10,7 +10,15 @@ namespace nearwire::cli {
 std::string printable(std::string text) {
   std::ranges::replace_if(
       text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  // U+0080 to U+009F are controls too.
+  for (size_t at = 0; at + 1 < text.size(); ++at) {
+    if (text[at] == '\xc2' && (text[at + 1] & 0xe0) == 0x80) text.replace(at, 2, "?");
+  }
   return text;
+}
+
+std::string json_text(const nlohmann::json& document, int indent) {
+  return document.dump(indent, ' ', true, nlohmann::json::error_handler_t::replace) + '\n';
 }
 
 std::string table_text(const std::vector<Row>& rows, const std::string& alignment) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,9 @@ using Row = std::vector<std::string>;
 
 // With a question mark for each control character, which could steer a terminal.
 std::string printable(std::string text);
+
+// In ASCII, for the same reason, and with a last newline.
+std::string json_text(const nlohmann::json& document, int indent = 2);
 
 // `alignment` has '<' or '>' for each column.
 std::string table_text(const std::vector<Row>& rows, const std::string& alignment);

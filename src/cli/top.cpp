@@ -61,7 +61,7 @@ const Command kTop([](CLI::App& nearwire) {
       try {
         control::Sample after = control::take_sample(agents.folders());
         const json rates = control::rates_between(before, after);
-        std::cout << (options->json ? rates.dump() + '\n' : screen_text(rates)) << std::flush;
+        std::cout << (options->json ? json_text(rates, -1) : screen_text(rates)) << std::flush;
         before = std::move(after);
       } catch (const std::runtime_error& error) {
         // An agent may be paused or restarting. The next screen covers the gap.

@@ -21,18 +21,23 @@ struct Options {
   bool as_metrics = false;
   std::string listen;
   size_t most = 0;
+  std::set<std::string> complaints;  // that have been printed
 };
 
-std::string report(const Options& options) {
+std::string report(Options& options) {
   traffic::View view = options.view.take();
-  advice::read_rules(options.view.rules_file, view);
+  // VMs come and go, and rules only name services here.
+  for (const std::string& complaint : advice::read_rules(options.view.rules_file, view).unmatched) {
+    if (options.complaints.insert(complaint).second)
+      fmt::print(stderr, "nearwire: {}\n", printable(complaint));
+  }
   const traffic::Summary summary = traffic::summarize(view);
   if (options.as_metrics || !options.listen.empty())
     return traffic::prometheus_text(view, summary, options.most == 0 ? 1000 : options.most);
   if (options.as_json) {
     json document = json_of(view);
     document.update(json_of(summary));
-    return document.dump(1, ' ', false, json::error_handler_t::replace) + '\n';
+    return json_text(document, 1);
   }
   const size_t most = options.most == 0 ? 30 : options.most;
   return fmt::format("{}\n\n{}\n{}", sentence_on(view, summary), table_of_pairs(summary, most).text(),
@@ -40,7 +45,7 @@ std::string report(const Options& options) {
 }
 
 // Scrapes that queue behind a sample share its result.
-void serve(const Options& options) {
+void serve(Options& options) {
   using Clock = std::chrono::steady_clock;
   std::string latest;
   Clock::time_point stale_at;
@@ -72,7 +77,7 @@ void serve(const Options& options) {
 
 const Command kTraffic([](CLI::App& nearwire) {
   CLI::App* command =
-      nearwire.add_subcommand("traffic", "Show which services talk to each other, and what rings save them");
+      nearwire.add_subcommand("traffic", "Show which services talk to each other, and by which path");
   const auto options = std::make_shared<Options>(*command);
   CLI::Option* as_json = command->add_flag("--json", options->as_json, "Print JSON, with every VM and flow");
   CLI::Option* as_metrics =

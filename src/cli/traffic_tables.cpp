@@ -49,15 +49,15 @@ Table table_of_pairs(const traffic::Summary& summary, size_t most) {
 }
 
 Table table_of_services(const traffic::Summary& summary, size_t most) {
-  return table_of({"SERVICE", "VMS", "CORES", "MESSAGES/S", "LOCAL", "ON RINGS", "CORES SAVED"}, "<>>>>>>",
+  return table_of({"SERVICE", "VMS", "CORES", "IN KERNEL", "MESSAGES/S", "LOCAL", "ON RINGS"}, "<>>>>>>",
                   summary.services, most, [](const traffic::Summary::Service& service) {
                     return Row{service.name,
                                std::to_string(service.vms),
                                fmt::format("{:.2f}", service.cores),
+                               fmt::format("{:.2f}", service.kernel_cores),
                                whole(service.messages.all),
                                percent(service.messages.local_share()),
-                               percent(service.messages.ring_share()),
-                               service.saved.text()};
+                               percent(service.messages.ring_share())};
                   });
 }
 
@@ -67,31 +67,25 @@ Table table_of_moves(const advice::Advice& advice, size_t most) {
   });
 }
 
-Table table_of_savings(const nlohmann::json& services) {
-  return table_of({"SERVICE", "MESSAGES/S", "CORES SAVED"}, "<>>", services, 20,
-                  [](const nlohmann::json& service) {
-                    return Row{service.at("name"), whole(service.at("messages_per_second")),
-                               service.at("cores_saved").get<traffic::Saving>().text()};
-                  });
+Table table_of_messages(const nlohmann::json& services, const std::string& heading) {
+  return table_of({"SERVICE", heading}, "<>", services, 20, [](const nlohmann::json& service) {
+    return Row{service.at("name"), whole(service.at("messages_per_second"))};
+  });
 }
 
 std::string sentence_on(const traffic::View& view, const traffic::Summary& summary) {
-  return fmt::format(
-      "{} on {} sent {:.0f} messages a second. {} stayed on one host and {} used rings, which saves {} "
-      "cores.",
-      counted(view.vms.size(), "VM"), counted(view.hosts.size(), "host"), summary.messages.all,
-      percent(summary.messages.local_share()), percent(summary.messages.ring_share()), summary.saved.text());
+  return fmt::format("{} on {} sent {:.0f} messages a second. {} stayed on one host and {} used rings.",
+                     counted(view.vms.size(), "VM"), counted(view.hosts.size(), "host"), summary.messages.all,
+                     percent(summary.messages.local_share()), percent(summary.messages.ring_share()));
 }
 
 std::string sentence_on(const advice::Advice& advice) {
-  if (advice.moves.empty() && advice.cores_saved.likely <= 0)
-    return "No move within these limits would save CPU time.";
+  if (advice.moves.empty() && advice.affinities.empty())
+    return "No move within these limits would bring more messages onto rings.";
   return fmt::format(
-      "{}{} would take the local share of messages from {} to {}, and save about {:.{}f} cores ({}).",
-      counted(advice.moves.size(), "move"),
+      "{}{} would take the local share of messages from {} to {}.", counted(advice.moves.size(), "move"),
       advice.prefers_same_host ? ", with callers that prefer a replica on their own host," : "",
-      percent(advice.local_share_before), percent(advice.local_share_after), advice.cores_saved.likely,
-      advice.cores_saved.decimals(), advice.cores_saved.text());
+      percent(advice.local_share_before), percent(advice.local_share_after));
 }
 
 std::string sentence_on(const advice::Setting& setting) {

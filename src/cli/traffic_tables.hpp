@@ -19,8 +19,8 @@ struct Table {
 Table table_of_pairs(const traffic::Summary& summary, size_t most);
 Table table_of_services(const traffic::Summary& summary, size_t most);
 Table table_of_moves(const advice::Advice& advice, size_t most);
-// Of `assess` and `status`, whose list has a name, messages a second and cores saved in each entry.
-Table table_of_savings(const nlohmann::json& services);
+// For the list of traffic::MessagesByService.
+Table table_of_messages(const nlohmann::json& services, const std::string& heading);
 
 std::string sentence_on(const traffic::View& view, const traffic::Summary& summary);
 std::string sentence_on(const advice::Advice& advice);

@@ -81,10 +81,10 @@ class Host {
 };
 
 // A closed connection has no process. A proxy is known by its own listener.
-std::string describe(const Pair& pair, size_t count, std::unordered_map<uint64_t, std::string>& programs) {
-  const std::string server = programs[pair.server->listeners.at(pair.port)];
+std::string describe(const Pair& pair, size_t count, assess::Holders& holders) {
+  const std::string server = holders[pair.server->listeners.at(pair.port)].program;
   const bool is_from_nginx = std::ranges::any_of(pair.client->listeners, [&](const auto& listener) {
-    return programs[listener.second] == "nginx" &&
+    return holders[listener.second].program == "nginx" &&
            (pair.client != pair.server || listener.first != pair.port);
   });
   return fmt::format("{}{} made {} connections in a minute to {} on port {} of {}: {}",
@@ -99,7 +99,7 @@ std::string check_reconnecting(const std::vector<std::filesystem::path>& state_f
   auto running = state_folders;
   std::erase_if(running, [](const auto& folder) { return !control::has_running_agent(folder); });
   if (running.empty()) return "no agent is running, so no VM is known";
-  std::unordered_map<uint64_t, std::string> programs;
+  assess::Holders holders;
   std::multimap<size_t, std::string, std::greater<>> found;
   const nlohmann::json status = control::combined_status(running);
   for (const nlohmann::json& each : status.at("hosts")) {
@@ -107,8 +107,8 @@ std::string check_reconnecting(const std::vector<std::filesystem::path>& state_f
     for (const auto& [pair, count] : host.count_connections()) {
       if (count < advice::kTooManyConnectionsInAMinute || !pair.server->listeners.contains(pair.port))
         continue;
-      if (programs.empty()) assess::add_programs(programs);
-      found.emplace(count, describe(pair, count, programs));
+      if (holders.empty()) assess::add_holders(holders);
+      found.emplace(count, describe(pair, count, holders));
     }
   }
   std::vector<std::string> named;

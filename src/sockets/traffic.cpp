@@ -36,18 +36,19 @@ double messages_in(const Amount& amount, uint32_t segment_bytes) {
   return std::clamp(2 * room, std::min(segments, 1.0), segments);
 }
 
-Flow Translator::as_peer_knows(Flow flow) {
+Translation Translator::translate(const Flow& flow) {
   if (!firewalls_) {
     const base::Descriptor host = base::current_netns();
-    firewalls_.emplace();
-    for (const int netns : {netns_, host.get()}) {
-      if (firewalls_->emplace_back(netns).is_empty()) firewalls_->pop_back();
-    }
+    auto& [own, hosts] = firewalls_.emplace();
+    if (own.emplace(netns_).is_empty()) own.reset();
+    if (hosts.emplace(host.get()).is_empty()) hosts.reset();
   }
-  for (Conntrack& firewall : *firewalls_) {
-    if (const auto entry = firewall.find(flow)) flow = entry->beyond;
-  }
-  return flow;
+  const auto beyond = [](std::optional<Conntrack>& firewall, const Flow& before) {
+    const auto entry = firewall ? firewall->find(before) : std::nullopt;
+    return entry ? entry->beyond : before;
+  };
+  const Flow outside = beyond(firewalls_->front(), flow);
+  return {outside, beyond(firewalls_->back(), outside)};
 }
 
 TrafficReader::TrafficReader(int netns)
@@ -91,9 +92,10 @@ Amount TrafficReader::estimate_unseen(const Counts& now, const Amount& seen) {
 void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {
   Translator translator(netns_.get());
   for (Traffic::Connection& connection : connections) {
-    std::optional<Flow>& translated = known_.at(connection.cookie).translated;
-    if (!translated) translated = translator.as_peer_knows(connection.flow);
-    connection.translated = *translated;
+    std::optional<Translation>& translated = known_.at(connection.cookie).translated;
+    if (!translated) translated = translator.translate(connection.flow);
+    connection.outside = translated->outside;
+    connection.translated = translated->as_peer_knows;
   }
 }
 
@@ -132,9 +134,10 @@ Traffic TrafficReader::read(Scope scope) {
     if (!known.emplace(socket.cookie, Known{sent, info.tcpi_bytes_retrans, before.translated}).second)
       continue;
     if (scope == Scope::kSenders && recent.bytes == 0) continue;
-    traffic.connections.push_back(
-        {socket.flow, socket.flow, socket.cookie, socket.state == State::kEstablished, socket.inode,
-         sent.bytes, info.tcpi_bytes_received, recent, socket.interface, sent.segments, info.tcpi_snd_mss});
+    traffic.connections.push_back({socket.flow, socket.flow, socket.cookie,
+                                   socket.state == State::kEstablished, socket.inode, sent.bytes,
+                                   info.tcpi_bytes_received, recent, socket.interface, sent.segments,
+                                   info.tcpi_snd_mss, info.tcpi_data_segs_in});
   }
   known_ = std::move(known);
   knows_connections_ = true;

@@ -7,6 +7,7 @@
 // much.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <unordered_map>
@@ -40,16 +41,22 @@ inline uint64_t rise(uint64_t before, uint64_t now) {
   return now >= before ? now - before : now;
 }
 
+struct Translation {
+  Flow outside;        // after the namespace's own firewall
+  Flow as_peer_knows;  // after the host's too
+};
+
 // Follows connections through a namespace's firewall and the host's. Use it in the host's namespace.
 class Translator {
  public:
   explicit Translator(int netns) : netns_(netns) {}
 
-  Flow as_peer_knows(Flow flow);
+  Translation translate(const Flow& flow);
 
  private:
   int netns_;
-  std::optional<std::vector<Conntrack>> firewalls_;  // those that track anything
+  // The namespace's and the host's, where they track anything.
+  std::optional<std::array<std::optional<Conntrack>, 2>> firewalls_;
 };
 
 struct Traffic {
@@ -65,6 +72,8 @@ struct Traffic {
     uint32_t interface = 0;      // the one that it is bound to, if any
     uint64_t segments = 0;       // that `sent` took
     uint32_t segment_bytes = 0;  // the most that one holds
+    uint64_t received_segments = 0;
+    Flow outside{};  // as in Translation
   };
 
   std::vector<Connection> connections;
@@ -106,7 +115,7 @@ class TrafficReader {
   struct Known {
     Amount sent;
     uint64_t resent_bytes = 0;
-    std::optional<Flow> translated;
+    std::optional<Translation> translated;
   };
 
   Counts read_counts();

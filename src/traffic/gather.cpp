@@ -35,7 +35,10 @@ Sample checked(const json& answer) {
   auto sample = answer.get<Sample>();
   for (VmSample& vm : sample.vms) {
     for (std::string& address : vm.addresses) address = sockets::Address::parse(address).text();
-    for (Link& link : vm.links) link.peer = sockets::Address::parse(link.peer).text();
+    for (Link& link : vm.links) {
+      link.peer = sockets::Address::parse(link.peer).text();
+      if (!link.seen_as.empty()) link.seen_as = sockets::Address::parse(link.seen_as).text();
+    }
   }
   return sample;
 }

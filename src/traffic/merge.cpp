@@ -38,6 +38,13 @@ class Merger {
 
   View finish() && {
     for (size_t vm = 0; vm < sampled_.size(); ++vm) {
+      for (const Link& link : sampled_[vm]->links) {
+        if (!link.seen_as.empty())
+          masqueraded_[{link.seen_as, party_at(link.peer, vm), link.port}][{vm}] +=
+              link.answered_bytes + link.closed_in_a_minute + 1;
+      }
+    }
+    for (size_t vm = 0; vm < sampled_.size(); ++vm) {
       for (const Link& link : sampled_[vm]->links) add(vm, link);
     }
     share_out_unseen();
@@ -72,12 +79,20 @@ class Merger {
     return sampled_[vm]->seconds > 0 ? sent * (1 / sampled_[vm]->seconds) : Sent{};
   }
 
+  // A server cannot tell apart the clients that one address masquerades. So its side is shared among them by
+  // the bytes that they have received.
   void add(size_t vm, const Link& link) {
     const Party own{vm};
-    const Party peer = party_at(link.peer, vm);
-    Flow& flow = flow_of(link.is_client ? own : peer, link.is_client ? peer : own, link.port, link.reason);
-    flow.per_second += per_second(vm, link.sent);
-    flow.connections_per_second += link.closed_in_a_minute / 60;
+    const auto add_part = [&](const Party& peer, double part) {
+      Flow& flow = flow_of(link.is_client ? own : peer, link.is_client ? peer : own, link.port, link.reason);
+      flow.per_second += per_second(vm, link.sent * part);
+      flow.connections_per_second += part * link.closed_in_a_minute / 60;
+    };
+    const auto clients = link.is_client ? masqueraded_.end() : masqueraded_.find({link.peer, own, link.port});
+    if (clients == masqueraded_.end()) return add_part(party_at(link.peer, vm), 1);
+    double all = 0;
+    for (const auto& [client, weight] : clients->second) all += weight;
+    for (const auto& [client, weight] : clients->second) add_part(client, weight / all);
   }
 
   // A closed connection has no counters, and only the end that closed first remembers it. So what a VM sent
@@ -105,6 +120,8 @@ class Merger {
   std::vector<const VmSample*> sampled_;                         // by VM
   std::unordered_map<std::string, std::vector<size_t>> owners_;  // by address
   std::map<std::tuple<Party, Party, uint16_t, std::string>, size_t> positions_;
+  // The clients' weights, by the address that their server sees, that server and its port.
+  std::map<std::tuple<std::string, Party, uint16_t>, std::map<Party, double>> masqueraded_;
 };
 
 }  // namespace

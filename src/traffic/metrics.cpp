@@ -46,15 +46,16 @@ void add_pairs(control::Families& families, const Summary& summary, size_t most)
 }
 
 void add_services(control::Families& families, const Summary& summary, size_t most) {
-  std::map<std::string, Saving> sums;
-  for (size_t rank = 0; const Summary::Service& service : summary.services)
-    sums[labels_of("service", rank++ < most ? service.name : kOther)] += service.saved;
-  for (const auto& [labels, saved] : sums) {
-    const nlohmann::json estimates = saved;
-    for (const auto& [estimate, cores] : estimates.items()) {
-      families.add("service_saved_cores", "Estimates of the cores that rings save a service.",
-                   labels + ',' + label("estimate", estimate), cores);
-    }
+  std::map<std::string, std::pair<double, double>> sums;  // by labels
+  for (size_t rank = 0; const Summary::Service& service : summary.services) {
+    auto& [cores, kernel_cores] = sums[labels_of("service", rank++ < most ? service.name : kOther)];
+    cores += service.cores;
+    kernel_cores += service.kernel_cores;
+  }
+  for (const auto& [labels, sum] : sums) {
+    families.add("service_cores", "The cores that a service's processes use.", labels, sum.first);
+    families.add("service_kernel_cores", "The part of those cores that they use in the kernel.", labels,
+                 sum.second);
   }
 }
 

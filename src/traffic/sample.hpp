@@ -42,8 +42,12 @@ struct Link {
   std::string reason;  // the code of the reason for TCP. Empty for rings
   Sent sent;
   double closed_in_a_minute = 0;  // by this end first
+  // If a firewall masquerades a client: the address that its server sees, and the bytes that have come back.
+  std::string seen_as{};
+  double answered_bytes = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Link, peer, port, is_client, reason, sent, closed_in_a_minute)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Link, peer, port, is_client, reason, sent, closed_in_a_minute,
+                                                seen_as, answered_bytes)
 
 struct VmSample {
   std::string name;

@@ -14,10 +14,16 @@ Workload workload_of(const std::string& vm) {
       "-(?!2[0-9]{7}-)[bcdfghj-np-tv-xz24-9]{6,10}-[bcdfghj-np-tv-xz24-9]{5}$");
   static const std::regex generated("(-[0-9]+)?-[bcdfghj-np-tv-xz24-9]{5}$");
   static const std::regex numbered("[-_][0-9]+$");
+  // The cut takes the last dash first, then the hash or the minute, and then the name itself.
+  static const std::regex cut_in_hash("-(?!2)[bcdfghj-np-tv-xz24-9]{6,15}$");
+  static const std::regex cut_elsewhere("(-[0-9]{0,10})?[bcdfghj-np-tv-xz24-9]{5}$");
   const bool is_pod = vm.find('/') != std::string::npos;
+  const bool may_be_cut = is_pod && vm.size() - vm.find('/') - 1 == kLongestPodPrefix + 5;
   std::smatch suffix;
   if (is_pod && std::regex_search(vm, suffix, of_deployment)) return {suffix.prefix(), kDeployment};
   if (is_pod && std::regex_search(vm, suffix, generated)) return {suffix.prefix(), kOtherPod};
+  if (may_be_cut && std::regex_search(vm, suffix, cut_in_hash)) return {suffix.prefix(), kDeployment};
+  if (may_be_cut && std::regex_search(vm, suffix, cut_elsewhere)) return {suffix.prefix(), kOtherPod};
   if (std::regex_search(vm, suffix, numbered)) return {suffix.prefix(), is_pod ? kStatefulSet : kNoPod};
   return {vm, is_pod ? kOtherPod : kNoPod};
 }
@@ -28,36 +34,17 @@ void Shares::add(const View& view, const Flow& flow) {
   if (view.is_local(flow) && flow.reason.empty()) on_rings += flow.per_second.messages;
 }
 
-void SavingsByService::add(const std::string& vm, double messages_per_second, const Saving& saving) {
-  if (saving.low == 0 && saving.high == 0) return;
-  auto& [messages, sum] = sums_[workload_of(vm).service];
-  messages += messages_per_second;
-  sum += saving;
+void MessagesByService::add(const std::string& vm, double messages_per_second) {
+  if (messages_per_second > 0) sums_[workload_of(vm).service] += messages_per_second;
 }
 
-json SavingsByService::json() const {
-  Saving all;
-  std::multimap<double, nlohmann::json, std::greater<>> ranked;
-  for (const auto& [name, sum] : sums_) {
-    all += sum.second;
-    ranked.insert({std::abs(sum.second.likely),
-                   {{"name", name}, {"messages_per_second", sum.first}, {"cores_saved", sum.second}}});
-  }
-  nlohmann::json document{{"cores_saved", all}, {"services", nlohmann::json::array()}};
-  for (auto& [size, service] : ranked) document["services"].push_back(std::move(service));
-  return document;
-}
-
-std::vector<Forecast> forecasts_for(const View& view) {
-  std::vector<Sent> on_tcp(view.vms.size());
-  for (const Flow& flow : view.flows) {
-    for (const Party* end : {&flow.client, &flow.server}) {
-      if (end->is_vm() && !flow.reason.empty()) on_tcp[end->vm] += flow.per_second;
-    }
-  }
-  std::vector<Forecast> forecasts;
-  for (size_t vm = 0; vm < view.vms.size(); ++vm) forecasts.emplace_back(view.vms[vm].usage, on_tcp[vm]);
-  return forecasts;
+json MessagesByService::json() const {
+  std::multimap<double, std::string, std::greater<>> ranked;
+  for (const auto& [name, messages] : sums_) ranked.emplace(messages, name);
+  nlohmann::json list = nlohmann::json::array();
+  for (const auto& [messages, name] : ranked)
+    list.push_back({{"name", name}, {"messages_per_second", messages}});
+  return list;
 }
 
 Summary summarize(const View& view) {
@@ -67,12 +54,12 @@ Summary summarize(const View& view) {
     Summary::Service& service = *service_of.emplace_back(&services[vm.service]);
     service.name = vm.service;
     service.cores += vm.usage.cores;
+    service.kernel_cores += vm.usage.kernel_cores;
     ++service.vms;
   }
   const auto name_of = [&](const Party& party) {
     return party.is_vm() ? view.vms[party.vm].service : party.address.empty() ? kUnknownPeer : party.address;
   };
-  const std::vector<Forecast> forecasts = forecasts_for(view);
   Summary summary;
   std::map<std::tuple<std::string, std::string, uint16_t, std::string>, Flow> pairs;
   for (const Flow& flow : view.flows) {
@@ -82,13 +69,7 @@ Summary summarize(const View& view) {
     if (!is_new) pair->second.per_second += flow.per_second;
     if (!is_new) pair->second.connections_per_second += flow.connections_per_second;
     for (const Party* end : {&flow.client, &flow.server}) {
-      if (!end->is_vm()) continue;
-      const Saving saved = view.is_local(flow) && flow.reason.empty()
-                               ? forecasts[end->vm].on_rings(flow.per_second)
-                               : Forecast::of_short_connections(flow.connections_per_second);
-      service_of[end->vm]->messages.add(view, flow);
-      service_of[end->vm]->saved += saved;
-      summary.saved += saved;
+      if (end->is_vm()) service_of[end->vm]->messages.add(view, flow);
     }
   }
   for (auto& [name, service] : services) summary.services.push_back(std::move(service));
@@ -102,19 +83,19 @@ Summary summarize(const View& view) {
 }
 
 json json_of(const Summary& summary) {
-  const auto figures = [](const Shares& messages, const Saving& saved) {
+  const auto figures = [](const Shares& messages) {
     return json{{"messages_per_second", messages.all},
                 {"local_share", messages.local_share()},
-                {"shm_share", messages.ring_share()},
-                {"cores_saved", saved}};
+                {"shm_share", messages.ring_share()}};
   };
-  json document{{"totals", figures(summary.messages, summary.saved)},
-                {"services", json::array()},
-                {"pairs", json::array()}};
+  json document{{"totals", figures(summary.messages)}, {"services", json::array()}, {"pairs", json::array()}};
   for (const Summary::Service& service : summary.services) {
     document["services"]
-        .emplace_back(figures(service.messages, service.saved))
-        .update({{"name", service.name}, {"vms", service.vms}, {"cores", service.cores}});
+        .emplace_back(figures(service.messages))
+        .update({{"name", service.name},
+                 {"vms", service.vms},
+                 {"cores", service.cores},
+                 {"kernel_cores", service.kernel_cores}});
   }
   for (const Summary::Pair& pair : summary.pairs)
     document["pairs"].push_back(json_of(pair.sum, pair.client, pair.server));

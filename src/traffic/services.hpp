@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "traffic/forecast.hpp"
 #include "traffic/view.hpp"
 
 namespace nearwire::traffic {
@@ -14,6 +13,9 @@ struct Workload {
   std::string service;  // NAMESPACE/NAME for a pod
   Kind kind;
 };
+
+// Kubernetes cuts what comes before a pod's last five characters to this length.
+inline constexpr size_t kLongestPodPrefix = 58;
 
 // By the VM's name alone, without what Kubernetes or Compose adds to number a replica.
 Workload workload_of(const std::string& vm);
@@ -34,8 +36,8 @@ struct Summary {
     std::string name;
     size_t vms = 0;
     double cores = 0;
-    Shares messages{};  // that it sends or receives
-    Saving saved{};
+    double kernel_cores = 0;  // a part of `cores`
+    Shares messages{};        // that it sends or receives
   };
   struct Pair {
     std::string client;  // a service, an address or kUnknownPeer
@@ -44,27 +46,24 @@ struct Summary {
   };
 
   Shares messages;
-  Saving saved;
   // The busiest come first.
   std::vector<Service> services;
   std::vector<Pair> pairs;
 };
 
-// For `assess` and `status`, which know no flows between hosts.
-class SavingsByService {
+// The messages a second that rings carry, or would carry, for each service. It is for `assess` and `status`,
+// which know no flows between hosts.
+class MessagesByService {
  public:
-  void add(const std::string& vm, double messages_per_second, const Saving& saving);
-  // {"cores_saved", "services": [{"name", "messages_per_second", "cores_saved"}]}, with the largest first.
+  void add(const std::string& vm, double messages_per_second);
+  // [{"name", "messages_per_second"}], with the busiest first.
   [[nodiscard]] nlohmann::json json() const;
 
  private:
-  std::map<std::string, std::pair<double, Saving>> sums_;
+  std::map<std::string, double> sums_;
 };
 
 inline constexpr char kUnknownPeer[] = "(unknown)";
-
-// By VM.
-std::vector<Forecast> forecasts_for(const View& view);
 
 Summary summarize(const View& view);
 nlohmann::json json_of(const Summary& summary);

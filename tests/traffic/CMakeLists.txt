@@ -1,5 +1,8 @@
 include(../support/pytest.cmake)
 add_pytest(traffic.view test_view.py ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/operations)
+add_pytest(traffic.ends test_ends.py ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/operations)
 add_pytest(traffic.advice test_advice.py)
+add_pytest(traffic.patches test_patches.py)
+add_pytest(traffic.scheduler test_scheduler.py ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/containers)
 add_pytest(traffic.cells test_cells.py)
 add_pytest(traffic.reports test_reports.py)

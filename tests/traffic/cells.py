@@ -93,7 +93,7 @@ def measure(hosts, vms, rate, seed):
         shop.check()
         after, counts, view = busy_cores(10), shop.check(), shop.view(5)
     figures = {"moves": len(advice["moves"]), "cores_before": before, "saved": before - after}
-    figures |= {key: advice[key] for key in ("cores_saved", "local_share_before", "local_share_after")}
+    figures |= {key: advice[key] for key in ("local_share_before", "local_share_after")}
     print(json.dumps(figures | {"requests_a_second": counts["requests"] / 10, "after": view["totals"]}))
 
 

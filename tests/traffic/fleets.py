@@ -67,3 +67,27 @@ def scattered_cells(hosts, vms, cell, seed):
             fleet.call(f"v{index}", f"v{other}", 100 * draw.lognormvariate(0, 1.5))
         fleet.call(f"v{index}", f"v{draw.randrange(hosts * vms)}", 50 * draw.lognormvariate(0, 1.5))
     return fleet
+
+
+def workload(kind, name, replicas=1, **pod):
+    """A Deployment or a StatefulSet in the namespace shop."""
+    labels = {"app": name[:20]}
+    container = {"name": "main", "image": "none", "resources": {"requests": {"cpu": "100m"}}}
+    template = {"metadata": {"labels": labels}, "spec": {"containers": [container]} | pod}
+    spec = {"replicas": replicas, "selector": {"matchLabels": labels}, "template": template}
+    return {
+        "apiVersion": "apps/v1",
+        "kind": kind,
+        "metadata": {"namespace": "shop", "name": name},
+        "spec": spec,
+    }
+
+
+def service(name, app, **more):
+    spec = {"selector": {"app": app[:20]}, "ports": [{"port": 80}]} | more
+    return {
+        "apiVersion": "v1",
+        "kind": "Service",
+        "metadata": {"namespace": "shop", "name": name},
+        "spec": spec,
+    }

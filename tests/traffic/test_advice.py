@@ -6,7 +6,6 @@ import random
 from collections import Counter
 
 import pytest
-import yaml
 from fleets import Fleet, nearwire, scattered_cells
 
 
@@ -72,7 +71,8 @@ def test_what_rings_cannot_carry_is_worth_no_move(tmp_path):
     fleet = Fleet(2).add("a", 0, "one").add("b", 1, "two").add("c", 0, "two").add("d", 1, "one")
     fleet.call("a", "b").call("a", "d", reason_code="unseen", connections_per_second=1)
     assert fleet.advise(tmp_path)[0]["moves"] == []
-    assert fleet.run(tmp_path, "advise").stdout == "No move within these limits would save CPU time.\n"
+    said = fleet.run(tmp_path, "advise").stdout
+    assert said == "No move within these limits would bring more messages onto rings.\n"
 
 
 def test_a_tenant_is_not_brought_to_another_tenants_host(tmp_path):
@@ -92,7 +92,7 @@ def test_replicas_stay_spread(tmp_path, rules, most):
     assert Counter(hosts.values())[hosts["db"]] == most + 1
 
 
-def test_replicas_meet_in_proportion_and_kubernetes_gets_patches(tmp_path):
+def test_replicas_meet_in_proportion(tmp_path):
     fleet = Fleet(4).add("kube-system/proxy-x7k2p", 3)
     webs = [f"shop/web-5d8f7c9b64-bcdf{letter}" for letter in "ghjk"]
     for index, web in enumerate(webs):
@@ -105,20 +105,6 @@ def test_replicas_meet_in_proportion_and_kubernetes_gets_patches(tmp_path):
     advice, hosts = fleet.advise(tmp_path, "--prefer-same-host")
     assert advice["local_share_after"] > 0.999 and hosts["kube-system/proxy-x7k2p"] == "h3"
     assert Counter(hosts[web] for web in webs) == {hosts["shop/db-0"]: 2, hosts["shop/db-1"]: 2}
-
-    text = fleet.run(tmp_path, "advise", "--kubernetes", "--label", "app: x").stdout
-    patches = {(each["kind"], *each["metadata"].values()): each["spec"] for each in yaml.safe_load_all(text)}
-    assert patches["Service", "shop", "db"] == {"trafficDistribution": "PreferSameNode"}
-    assert ("StatefulSet", "shop", "db") in patches
-    (terms,) = patches["Deployment", "shop", "web"]["template"]["spec"]["affinity"]["podAffinity"].values()
-    assert terms[0] == {
-        "weight": 100,
-        "podAffinityTerm": {
-            "topologyKey": "kubernetes.io/hostname",
-            "namespaces": ["shop"],
-            "labelSelector": {"matchLabels": {"app: x": "db"}},
-        },
-    }
 
 
 def test_callers_that_already_stay_local_are_left_alone(tmp_path):
@@ -178,9 +164,38 @@ def test_a_bad_file_of_traffic_is_named(tmp_path, old, new, complaint):
     assert done.returncode != 0 and "bad.json: " in done.stderr and complaint in done.stderr
 
 
-def test_a_small_saving_is_not_rounded_to_nothing(tmp_path):
-    fleet = Fleet(2).add("web", 0).add("db", 1).call("web", "db", 110)
-    assert "save about 0.003 cores" in fleet.run(tmp_path, "advise").stdout
+def test_no_report_claims_a_saving(tmp_path):
+    fleet = pair().add("cache", 0).call("web", "cache", 1e7)
+    for words in "advise", "advise --json", "traffic", "traffic --json", "traffic --prometheus":
+        done = fleet.run(tmp_path, *words.split())
+        assert "db" in done.stdout and "sav" not in done.stdout.lower()
+
+
+def test_a_move_that_parts_short_connections_counts_against_the_local_share(tmp_path):
+    fleet = pair().add("old", 0).call("web", "old", 250, reason_code="unseen")
+    advice, hosts = fleet.advise(tmp_path, rules='[[vms]]\nname = "db"\npinned = true')
+    assert advice["local_share_after"] == pytest.approx(fleet.local_share(hosts)) == 0.8
+
+
+def test_a_rule_for_an_absent_vm_stops_neither_traffic_nor_advice_on_the_hosts_that_answer(tmp_path):
+    fleet, rules = pair(), '[[vms]]\nname = "batch*"\nreplicas_of = "batch"'
+    done = fleet.run(tmp_path, "traffic", "--prometheus", rules=rules)
+    assert done.returncode == 0 and 'client_workload="web"' in done.stdout
+    assert 'rules.toml:2: no VM\'s name matches "batch*"' in done.stderr
+    (tmp_path / "part.json").write_text(
+        json.dumps(fleet.document() | {"silent_hosts": [{"name": "h2", "error": "timed out"}]})
+    )
+    done = nearwire("advise", "--from", tmp_path / "part.json", "--rules", tmp_path / "rules.toml")
+    assert done.stdout.startswith("1 move") and "no VM's name matches" in done.stderr
+
+
+def test_no_name_steers_the_terminal(tmp_path):
+    odd = "db\u009b2J\x1b"
+    fleet = Fleet(2).add("web", 0).add(odd, 1).call("web", odd)
+    shown = [fleet.run(tmp_path, *words.split()).stdout for words in ("traffic", "traffic --json")]
+    shown.append(fleet.run(tmp_path, "advise", rules='[[vms]]\nname = "db*"\ncores = 64').stderr)
+    assert all("2J" in text and not {"\u009b", "\x1b"} & set(text) for text in shown)
+    assert json.loads(shown[1])["vms"][1]["name"] == odd
 
 
 @pytest.mark.parametrize("port", ["65545", "0", "9x", "-9"])

@@ -69,7 +69,8 @@ def test_the_series_are_bounded_and_still_add_up(tmp_path):
     samples = {family.name: family.samples for family in text_string_to_metric_families(text)}
     pairs = samples["nearwire_pair_messages_per_second"]
     assert len(pairs) == 10 + len(["on rings", "remote"])
-    assert len(samples["nearwire_service_saved_cores"]) == 33
+    assert len(samples["nearwire_service_cores"]) == len(samples["nearwire_service_kernel_cores"]) == 11
+    assert sum(each.value for each in samples["nearwire_service_cores"]) == len(fleet.vms)
     assert sum(each.value for each in pairs) == pytest.approx(messages_in(fleet.flows))
     busiest = max(pairs, key=lambda each: each.value).labels
     assert (busiest["server_namespace"], busiest["server_workload"]) == ("shop", ODD)

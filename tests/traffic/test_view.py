@@ -63,8 +63,8 @@ def test_each_pair_has_its_path_port_and_rate(lab, tmp_path):
     assert sum(each["bytes_per_second"] for each in pairs.values()) < 100_000
     assert {vm["name"]: vm["host"] for vm in view["vms"]} == lab.host_of
     assert "python3" in view["vms"][0]["usage"]["programs"] and view["vms"][0]["usage"]["memory_bytes"] > 1e6
-    saved = {each["name"]: each["cores_saved"]["likely"] for each in view["services"]}
-    assert saved["vm1"] > 0 == saved["vm5"] > saved["vm4"]
+    shares = {each["name"]: each["shm_share"] for each in view["services"]}
+    assert shares["vm1"] > 0 == shares["vm5"] == shares["vm4"]
 
     (tmp_path / "view.json").write_text(json.dumps(view))
     assert json.loads(lab.cli("traffic", "--json", "--from", tmp_path / "view.json").stdout) == view
@@ -73,8 +73,7 @@ def test_each_pair_has_its_path_port_and_rate(lab, tmp_path):
 
     status = json.loads(lab.cli("status", "--json").stdout)
     assert {each["name"] for each in status["services"]} == {"vm0", "vm1"}
-    assert status["cores_saved"]["high"] > status["cores_saved"]["likely"] > 0
-    assert "CORES SAVED" in lab.cli("status").stdout
+    assert "RING WRITES/S" in lab.cli("status").stdout
 
 
 def test_one_host_asks_the_fleet_and_names_a_host_that_is_silent(lab):

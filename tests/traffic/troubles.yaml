@@ -16,8 +16,6 @@ tests:
       - {series: 'nearwire_fleet_known_hosts{host="well"}', values: 5+0x70}
       - {series: 'nearwire_fleet_mute_hosts{host="well"}', values: 0+0x40 1+0x29}
       - {series: 'nearwire_fleet_reachable_hosts{host="well"}', values: 5+0x40 4+0x29}
-      - {series: 'nearwire_service_saved_cores{service_workload="db",estimate="likely"}', values: 1+0x70}
-      - {series: 'nearwire_service_saved_cores{service_workload="edge",estimate="likely"}', values: -1+0x70}
     promql_expr_test:
       - expr: sum by (alertname, host, service_workload) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -31,4 +29,3 @@ tests:
           - {labels: '{alertname="NearwireAgentsCannotHearEachOther"}', value: 1}
           - {labels: '{alertname="NearwireBudgetSpent",host="poor"}', value: 1}
           - {labels: '{alertname="NearwireLeftDrained",host="drained"}', value: 1}
-          - {labels: '{alertname="NearwireCostsMoreThanItSaves",service_workload="edge"}', value: 1}

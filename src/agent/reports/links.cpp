@@ -6,13 +6,28 @@ namespace {
 using sockets::rise;
 using traffic::Sent;
 
-// The peer's address, the server's port, whether the VM is the client, and the reason for TCP.
-using Key = std::tuple<sockets::Address, uint16_t, bool, std::string_view>;
+struct Key {
+  sockets::Address peer;
+  uint16_t port;  // the server's
+  bool is_client;
+  std::string_view reason;
+  std::optional<sockets::Address> seen_as{};  // as in Link
 
-Key key_of(const sockets::Endpoint& peer, uint16_t own_port, const Closings& closings,
+  auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// Both ends must name the same port. A client's agent can follow a connection as far as the server's
+// namespace, so the port is the one that arrives there, before any redirection to a sidecar. Within one
+// namespace, it follows the connection all the way.
+Key key_of(const sockets::Flow& flow, const sockets::Translation& translation, const Closings& closings,
            std::string_view reason) {
-  const bool is_client = !closings.listeners.contains(own_port);
-  return {peer.address, is_client ? peer.port : own_port, is_client, reason};
+  const auto& [own, peer] = translation.as_peer_knows;
+  if (closings.has_accepted(flow)) {
+    const bool is_inside = flow.local.address.is_loopback() || peer.address == flow.local.address;
+    return {peer.address, (is_inside ? flow : translation.outside).local.port, false, reason};
+  }
+  const bool is_masqueraded = own.address != flow.local.address;
+  return {peer.address, peer.port, true, reason, is_masqueraded ? std::optional(own.address) : std::nullopt};
 }
 
 Sent sent_in(const sockets::Amount& amount, uint32_t segment_bytes) {
@@ -30,10 +45,11 @@ VmReading::VmReading(const std::vector<ListedConnection>& listed, const TrafficM
   connections_.reserve(listed.size());
   for (const auto& [socket, account, why] : listed) {
     connections_.push_back({socket.cookie,
-                            socket.translated.remote,
-                            socket.flow.local.port,
+                            socket.flow,
+                            {socket.outside, socket.translated},
                             why.cause,
                             {socket.sent, socket.segments},
+                            socket.received,
                             socket.segment_bytes,
                             account.ring_writes,
                             account.ring_sent});
@@ -51,29 +67,30 @@ traffic::VmSample VmReading::since(const VmReading& earlier, const Closings& clo
     const sockets::Amount on_tcp{rise(then.on_tcp.bytes, now.on_tcp.bytes),
                                  rise(then.on_tcp.segments, now.on_tcp.segments)};
     seen_on_tcp += on_tcp;
-    if (on_tcp.bytes > 0)
-      links[key_of(now.peer, now.own_port, closings, text_of(now.cause).code)].sent +=
-          sent_in(on_tcp, now.segment_bytes);
+    const Key key = key_of(now.flow, now.translation, closings, text_of(now.cause).code);
+    if (on_tcp.bytes > 0) links[key].sent += sent_in(on_tcp, now.segment_bytes);
+    if (const uint64_t answered = rise(then.received_bytes, now.received_bytes); key.seen_as && answered > 0)
+      links[key].answered_bytes += static_cast<double>(answered);
     if (now.ring_bytes <= then.ring_bytes) continue;
     const auto bytes = static_cast<double>(now.ring_bytes - then.ring_bytes);
     seen_on_rings += bytes;
-    links[key_of(now.peer, now.own_port, closings, "")].sent +=
+    links[key_of(now.flow, now.translation, closings, "")].sent +=
         {bytes, std::min<double>(now.ring_writes - then.ring_writes, bytes)};
   }
-  for (const auto& [own, translated] : closings.flows) {
-    links[key_of(translated.remote, own.local.port, closings, text_of(Cause::kUnseen).code)]
-        .closed_in_a_minute += closings.each_stands_for;
+  for (const auto& [flow, translation] : closings.flows) {
+    links[key_of(flow, translation, closings, text_of(Cause::kUnseen).code)].closed_in_a_minute +=
+        closings.each_stands_for;
   }
 
   traffic::VmSample sample;
   sample.seconds = std::chrono::duration<double>(taken_ - earlier.taken_).count();
   const auto all_on_rings = static_cast<double>(beyond(totals_.ring_bytes, earlier.totals_.ring_bytes));
   for (auto& [key, link] : links) {
-    const auto& [address, port, is_client, reason] = key;
+    const auto& [address, port, is_client, reason, seen_as] = key;
     // The connections on rings that have closed meanwhile are taken to be like those that have not.
     const Sent sent = reason.empty() ? link.sent * (all_on_rings / seen_on_rings) : link.sent;
-    sample.links.push_back(
-        {address.text(), port, is_client, std::string(reason), sent, link.closed_in_a_minute});
+    sample.links.push_back({address.text(), port, is_client, std::string(reason), sent,
+                            link.closed_in_a_minute, seen_as ? seen_as->text() : "", link.answered_bytes});
   }
   // The totals are read a moment apart from the connections, which matters little if some have closed.
   if (totals_.opened != earlier.totals_.opened || connections_.size() < earlier.connections_.size()) {

@@ -20,10 +20,11 @@ class VmReading {
  private:
   struct Connection {
     uint64_t cookie = 0;
-    sockets::Endpoint peer;
-    uint16_t own_port = 0;
+    sockets::Flow flow;
+    sockets::Translation translation;
     Cause cause = Cause::kUnknown;
     sockets::Amount on_tcp;
+    uint64_t received_bytes = 0;  // on TCP
     uint32_t segment_bytes = 0;
     uint32_t ring_writes = 0;
     uint64_t ring_bytes = 0;

@@ -58,14 +58,15 @@ void Sampler::take(std::chrono::milliseconds length, bool is_stranger, Done done
   }
   const auto run = std::make_shared<Run>(Run{asio::steady_timer(loop_), length, {std::move(done)}});
   newest_ = run;
-  read([this, run](const auto& before) {
+  read(false, [this, run](const auto& before) {
     run->pause.expires_after(run->length);
-    run->pause.async_wait(
-        [=, this](std::error_code) { read([=, this](const auto& after) { finish(run, before, after); }); });
+    run->pause.async_wait([=, this](std::error_code) {
+      read(true, [=, this](const auto& after) { finish(run, before, after); });
+    });
   });
 }
 
-void Sampler::read(const std::function<void(const std::shared_ptr<const Reading>&)>& then) {
+void Sampler::read(bool is_last, const std::function<void(const std::shared_ptr<const Reading>&)>& then) {
   const auto reading = std::make_shared<Reading>();
   // Each part holds the timer, and the last to let go of it ends the wait.
   const auto patience = std::make_shared<asio::steady_timer>(loop_, kPatience);
@@ -86,7 +87,11 @@ void Sampler::read(const std::function<void(const std::shared_ptr<const Reading>
       }
     });
   };
-  look(reading->processes, assess::read_processes);
+  look(reading->processes, [is_last, half_time = Clock::now() + kPatience / 2] {
+    assess::ProcessReading processes = assess::read_processes();
+    if (is_last) assess::divide_shared_memory(processes, half_time);
+    return processes;
+  });
   for (const auto& [name, vm] : registry_.members()) {
     if (!vm->is_here() || !vm->netns) continue;
     Reading::Member& member =

@@ -22,7 +22,7 @@ class Sampler {
   struct Reading;
   struct Run;
 
-  void read(const std::function<void(const std::shared_ptr<const Reading>&)>& then);
+  void read(bool is_last, const std::function<void(const std::shared_ptr<const Reading>&)>& then);
   void finish(const std::shared_ptr<Run>& run, const std::shared_ptr<const Reading>& before,
               const std::shared_ptr<const Reading>& after);
 

@@ -44,8 +44,6 @@ FIELDS(Consult, ticket, peer, heard, now)
 FIELDS(Firewall, timeout)
 FIELDS(FirewallFlushed, vm)
 FIELDS(Relay, queries)
-FIELDS(sockets::Traffic::Connection, flow, translated, cookie, established, inode, sent, received, recent,
-       interface, segments, segment_bytes)
 FIELDS(fleet::RemoteNews, suspects, are_all_suspect, query, left_by)
 FIELDS(fleet::SocketQuery, state, tenant, incarnation, peer_incarnation, flow, unacknowledged, expected,
        is_unconfirmed, is_delivering, cookie, asked, host)
@@ -74,6 +72,14 @@ FIELDS(to_broker::Taking, ticket, holders, descriptor)
 FIELDS(to_broker::Ended, session, has_died)
 FIELDS(to_broker::ReadersSet, channel, side)
 FIELDS(sockets::Conntrack::Entry, beyond, outbound, is_rewritten)
+
+// Its other fields are only for `assess` and `traffic`, which do not look into a VM with its own kernel.
+template <typename Message>
+requires std::is_same_v<std::remove_const_t<Message>, sockets::Traffic::Connection>
+auto fields(Message& whole) {
+  return std::tie(whole.flow, whole.translated, whole.cookie, whole.established, whole.inode, whole.sent,
+                  whole.received, whole.recent, whole.interface, whole.segments, whole.segment_bytes);
+}
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool kIsA = false;

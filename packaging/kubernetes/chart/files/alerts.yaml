@@ -38,9 +38,3 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.host }} has been drained for an hour. `nearwire agent undrain` brings rings back."
-      - alert: NearwireCostsMoreThanItSaves
-        expr: avg_over_time(nearwire_service_saved_cores{estimate="likely"}[30m]) < -0.02
-        for: 30m
-        labels: {severity: info}
-        annotations:
-          summary: "{{ $labels.service_workload }} makes connections that are too short for rings. Run `nearwire advise`."
