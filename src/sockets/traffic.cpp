@@ -144,7 +144,8 @@ Traffic TrafficReader::read(Scope scope) {
   translate(traffic.connections);
   if (counts_) traffic.unseen = estimate_unseen(now, seen);
   if (counts_) traffic.opened = now.opened - counts_->opened;
-  counts_ = now;
+  // What open connections send during the first listing is in their own counts, and must not seem unseen.
+  counts_ = counts_ ? now : read_counts();
   return traffic;
 }
 

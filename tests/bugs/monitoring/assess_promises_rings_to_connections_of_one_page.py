@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Ringless: `assess` watches plain TCP, with no agent.
 """A client makes 25 requests on each connection, as a web page does with its database. Such connections end before
 rings have paid, and so get none. `assess` must not say that they would. Nor does one get rings that has both its ends
 in one process.
