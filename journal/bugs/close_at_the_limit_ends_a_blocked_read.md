@@ -7,6 +7,6 @@
 **Cause.** The guest makes the call in steps, and has no room for a copy of the socket.
 
 **Fix.** None, and the bug is open. The guest could keep the program's own number until the call ends. But a program at its limit
-closes a descriptor to get one, and would then get `EMFILE` for as long as the read sleeps.
+closes a descriptor to get one, and would then get `EMFILE` for as long as the read sleeps. [Later attempts](../accept-at-the-limit.md#two-faults-of-close-that-have-no-cure-yet) found no cure either.
 
 **Test.** `tests/bugs/descriptors/close_at_the_limit_ends_a_blocked_read.py`.

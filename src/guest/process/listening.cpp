@@ -4,7 +4,6 @@
 
 #include "guest/link/session.hpp"
 #include "guest/process/opening.hpp"
-#include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 

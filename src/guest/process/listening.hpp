@@ -1,6 +1,7 @@
 // Listening sockets.
 #pragma once
 
+#include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
@@ -13,7 +14,7 @@ inline bool may_have_channels() {
 // A stale `nonblocking` costs only notices, so an event loop's accept needs no other system call.
 inline bool may_sleep_past_notices(const Socket* listener) {
   return listener != nullptr && listener->is(State::kListening) && !listener->in.nonblocking &&
-         may_have_channels();
+         may_have_channels() && (*channel::single_threaded != 0 || !has_been_near_limit());
 }
 
 // Inside the guest, with no lock held.

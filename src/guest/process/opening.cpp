@@ -36,7 +36,9 @@ void examine_earlier_files(long first_socket) {
   if (has_examined.load()) return;
   has_examined.store(true);
   const auto examine = [first_socket](long folder, const char* /*name*/, int descriptor) {
-    if (descriptor != folder && descriptor != first_socket) pin_all_for_file(descriptor);
+    if (descriptor == folder || descriptor == first_socket) return false;
+    if (!is_a(Kind::kPrivate, descriptor)) note_programs_descriptor(descriptor);
+    pin_all_for_file(descriptor);
     return false;
   };
   if (has_numbered_entry("/proc/thread-self/fd", examine).has_value()) return;
@@ -96,27 +98,29 @@ long in_programs_turn(const Call& call) {
   return attempt(call);
 }
 
-// dup and its like bring the table up to date themselves.
-void note_result(const Call& call, long result) {
+// Returns the last descriptor that a successful call has made, or -1 if its result need not be one. dup and
+// its like bring the table up to date themselves.
+long note_result(const Call& call, long result) {
   switch (call.number) {
     case SYS_dup:
     case SYS_dup2:
     case SYS_dup3:
     case SYS_fcntl:
-      return;
+      return result;
     case SYS_pipe:
     case SYS_pipe2:
     case SYS_socketpair:
       // The kernel has just written them, so their memory is good.
       for (const int end : *pointer<int[2]>(call.arg[call.number == SYS_socketpair ? 3 : 0]))
-        note_new_number(end);
-      return;
+        note_new_number(result = end);
+      return result;
     case SYS_bpf:
     case SYS_ioctl:
+      return forget_if_closed(result), -1;
     case SYS_landlock_create_ruleset:
-      return forget_if_closed(result);
+      return forget_if_closed(result), result;
     default:
-      return note_new_number(result);
+      return note_new_number(result), result;
   }
 }
 
@@ -128,11 +132,6 @@ bool is_epoll_set(int descriptor) {
                         NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), name, sizeof name);
   return size > 0 ? is_same({name, name + size}, "anon_inode:[eventpoll]")
                   : sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL;
-}
-
-// Whether a result that is not negative is as a rule a descriptor.
-bool returns_descriptor(const Call& call) {
-  return call.number != SYS_bpf && call.number != SYS_ioctl;
 }
 
 // Programs size their tables by the numbers that they expect. The guest's next descriptors lie higher, if the
@@ -167,11 +166,10 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
       continue;
     }
     if (result != -EMFILE) {
-      if (result >= 0) note_result(call, result);
-      if (result < 0 || !returns_descriptor(call)) return result;
-      note_programs_descriptor(result);
-      if (call.number != SYS_dup2 && call.number != SYS_dup3 && call.number != SYS_fcntl)
-        keep_clear_of(result);
+      const long made = result >= 0 ? note_result(call, result) : -1;
+      if (made < 0) return result;
+      note_programs_descriptor(made);
+      if (call.number != SYS_dup2 && call.number != SYS_dup3 && call.number != SYS_fcntl) keep_clear_of(made);
       return result;
     }
     // Another thread may have had one open for a moment, under this lock.

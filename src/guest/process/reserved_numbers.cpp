@@ -11,9 +11,10 @@ namespace {
 Atomic<uint32_t> claims;
 Atomic<long> known_limit;
 
-// A low free number may be the last, in a program that has been at its limit before.
+constexpr long kMargin = 32;  // for what other threads take meanwhile
+
+// A low free number may be the last, in a program that has chosen high ones.
 bool is_near_limit(long lowest_free) {
-  constexpr long kMargin = 32;  // for what other threads take meanwhile
   if (claims.load() == 0) return false;
   const long near = known_limit.load() - kMargin - claims.load();
   return lowest_free >= near || (highest_programs_descriptor() >= near && has_program_reached(near));
@@ -54,6 +55,10 @@ bool begin_claim(int reserved) {
 }
 
 }  // namespace
+
+bool has_been_near_limit() {
+  return highest_programs_descriptor() + kMargin >= soft_limit();
+}
 
 bool claim_number() {
   const Locked locked(process_lock);

@@ -1,11 +1,13 @@
-// The kernel's accept takes its number before it waits, and the guest's does not. So once a program comes
-// near its limit, the guest keeps one of the highest numbers for each thread that waits for a connection.
+// The kernel's accept takes its number before it waits, and the guest's does not. So a threaded program that
+// has been near its limit makes the kernel's. As it first comes near, the guest keeps one of the highest
+// numbers for each thread that is waiting for a connection already.
 #pragma once
 
 namespace nearwire::guest {
 
 // With no lock held.
 
+bool has_been_near_limit();
 // False if no number is free. The thread then has no claim.
 bool claim_number();
 // After the program has got this descriptor.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A blocked `accept` gives `EMFILE` if another thread takes the last descriptor number just as a client calls.
+# Fault: An `accept` that began before its process first came near the descriptor limit gives `EMFILE` if another thread takes the last number just as a client calls.
 # Harm: results
 # Rank: 65
 # Why: The kernel takes its number before it waits, and cannot be given one that Nearwire has kept.
@@ -23,8 +23,8 @@ static int test(void) {
   setrlimit(RLIMIT_NOFILE, &(struct rlimit){1024, 1024});
   int s = socket(AF_INET, SOCK_STREAM, 0);
   l = socket(AF_INET, SOCK_STREAM, 0), bind(l, (void*)&at, n), listen(l, 1), getsockname(l, (void*)&at, &n);
+  pthread_create(&thread, 0, serve, 0), sleep(2);
   while (dup(1) >= 0) continue;
-  close(1020), pthread_create(&thread, 0, serve, 0), sleep(2);
   if (is_guest && tracer->stopped) puts("SETUP: it did not wait in the guest"), exit(2);
   connect(s, (void*)&at, n);
   if (is_guest && !is_stopped_within(20)) puts("SETUP: not stopped"), exit(2);

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A blocked `accept` gives `EMFILE` if other threads take the last few descriptor numbers, and one of those lies just 33 below the limit.
-# Harm: results
-# Rank: 65
-# Why: Nearwire judges by that one number whether a program with a low free number is near its limit.
+# Status: fixed
+# Ringless: It checks a thread that waits in accept, which needs no ring.
 """A server at its limit closes two descriptors, and a thread blocks in accept. Another thread then takes both numbers, where the
 kernel would refuse it the second. A client calls, and the accept gives EMFILE.
 
