@@ -21,7 +21,7 @@ def worker(inherited):
         s, answers = socket.create_connection((sys.argv[1], 7000), timeout=5), queue.Queue()
         reader = threading.Thread(target=read, args=(s, answers), daemon=True)
         reader.start()
-        for index in rounds_onto_rings(s, 60):
+        for index in range(60) if connection else rounds_onto_rings(s, 60):
             time.sleep(0.003)
             began = time.time()
             s.send(b"x"), answers.get()

@@ -21,8 +21,8 @@ static int test(void) {
     s = dial(), answers = 0;
     pthread_create(&thread, 0, reader, 0);
     for (int i = 0, before = -1; i < 60; ++i) {
-      // The later requests come slowly for as long as a busy machine holds the agent up.
-      if (getenv("LD_PRELOAD") && i >= 30 && segments(s) != before) usleep(200000);
+      // The first connection's later requests come slowly for as long as a busy machine holds the agent up.
+      if (getenv("LD_PRELOAD") && connection == 0 && i >= 30 && segments(s) != before) usleep(200000);
       before = segments(s);
       usleep(3000), write(s, "x", 1);
       for (double end = now() + 8; answers <= i; usleep(500))
