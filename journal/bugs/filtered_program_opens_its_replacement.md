@@ -10,4 +10,6 @@
 where the filter allows that. But the descriptor would then show in `/proc/self/fd` of every static program with a filter, since the listing is no longer
 edited. That fault would be far commoner, so it was not built.
 
+**Attempt.** [Executing the real file](N123_others_see_the_loader.md#executing-the-real-file) passed the script, but cost gdb its stacks.
+
 **Test.** `tests/bugs/sandboxes/filtered_program_opens_its_replacement.sh` is expected to fail.

@@ -12,4 +12,6 @@ copy of its code, and `mlockall` counted the spare stacks.
 were weighed. The patches could be taken out, but the loader still needs those of calls with a path. The spare stacks could be unmapped, but any thread may be about to step onto its
 own, so every program with threads and a filter would run that risk.
 
+**Attempt.** With [the real file executed](N123_others_see_the_loader.md#executing-the-real-file), the loader need not read paths, and the first of the three was right. The copy still crashed.
+
 **Test.** `tests/bugs/sandboxes/own_filter_leaves_three_crashes.sh` is expected to fail.

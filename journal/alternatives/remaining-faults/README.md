@@ -12,6 +12,8 @@ No cure here is in the product. Each entry has the results.
 | `moved_stubs.patch`, `hook.c` | Moving the stubs when their code becomes writable, and a program that this kills | [An early copy](../../bugs/early_copy_of_libcs_code_lands_in_another_stub.md) |
 | `shared_bytes.patch` | A long jump that ends in the unchanged `syscall` | [A copy with no padding](../../bugs/copy_without_its_padding_goes_astray.md) |
 | `invalid_traps.patch`, `long_room.patch` | More kinds of trap, and a jump that lies in one instruction | [A distant sum](../../bugs/distant_sum_in_large_program_goes_astray.md) |
+| `real_start.patch` | Executing a Go or static program's own file, while a child traces that and puts the loader in. It applies to commit `1a7c4ff6` | [The loader in sight](../../bugs/N123_others_see_the_loader.md) |
+| `valgrinds_tool.patch` | Giving the library to Valgrind's tool. It applies to commit `1a7c4ff6` | [Valgrind](../../bugs/valgrinds_children_stay_on_tcp.md) |
 | `rouse_again.patch` | Rousing a restored process at its next departure | [Two moves](../../bugs/reset_between_two_moves_is_restored_as_eof.md) |
 | `unannounced.py` | A longer wait for a missing VM, and an earlier announcement | [The unannounced VM](../../bugs/unannounced_vm_is_reset_in_a_pause.md) |
 | `queue_counted_once.patch`, `cut_behind_queue.py` | A verdict that counts a queue's depth once, and the short cut that it takes for a crash. It applies to commit `1e9fc9a4` | [The queue](../../bugs/queue_delays_host_crash_twice.md) |

@@ -3,7 +3,7 @@
 # Fault: Other processes see Nearwire's loader as the executable of a Go or static program, and can open that program's file for writing while it runs.
 # Harm: results
 # Rank: 2
-# Why: The kernel lets only a privileged process change its executable, and only once the old one is unmapped.
+# Why: Only a privileged process can change its executable, and a traced start of the real file leaves gdb without stacks.
 # Prints: shown busy
 #
 # A static program runs under the loader. Another process finds the loader in its /proc/PID/exe, and may write to the

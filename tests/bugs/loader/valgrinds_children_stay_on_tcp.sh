@@ -3,7 +3,7 @@
 # Fault: The commands that a program starts while it is under Valgrind stay on TCP.
 # Harm: speed
 # Rank: 70
-# Why: Nearwire does not see that program's `exec`, so it cannot check what the library would be loaded into.
+# Why: A static program under Valgrind would pass the library on unchecked.
 #
 # A shell under Valgrind starts another shell, which Valgrind does not follow. That lacks the library.
 #
