@@ -20,7 +20,8 @@ constexpr int64_t kMostOffers = 131072;  // about 40 MiB of the agent's own memo
 
 // A quarter is kept for control clients, the fleet and hand-backs.
 int64_t descriptors_for_vms() {
-  return sysconf(_SC_OPEN_MAX) / 4 * 3;
+  constexpr int64_t kOwn = 32;  // about what an agent with no VM has open
+  return std::max<int64_t>(sysconf(_SC_OPEN_MAX) - kOwn, 0) / 4 * 3;
 }
 
 fleet::CrashMonitor::Registered incarnations_in(const Records& records) {
