@@ -1,11 +1,11 @@
 # A dump confused the ends of connections
 
-**Found by.** A model, by reading [what the guest's note left out](reset_in_dump_is_restored_as_eof.md).
+**Found by.** A model, as it wrote a test of CRIU alone for [the flag for an unread reset](../resets-through-a-dump.md).
 
-**How it showed.** A program that had never called its agent read a clean end of file after a restore, where its peer had reset the connection.
+**How it showed.** Of six connections that had ended in different ways, the two that had a FIN before their reset read `ECONNRESET` after the restore. One had more than a page unread.
 
-**Cause.** CRIU loses a pending error, and only a process with a session noted it.
+**Cause.** The guest [took any pending error for one that a read would report](clean_close_before_dump_is_restored_as_reset.md).
 
-**Fix.** [The agent flags the socket](../resets-through-a-dump.md), and every guest reads that flag.
+**Fix.** The agent flags only a socket that has had no FIN.
 
 **Test.** `tests/bugs/migration/dump_confuses_ends_of_connections.py`

@@ -62,6 +62,11 @@ void raise(std::optional<sockets::DumpFence>& fence, const Netns& netns, const s
   log::warning("fence_not_changed", {{"netns", path}, {"error", error.what()}});
 }
 
+bool is_traced_by_criu(const Process& process) {
+  const pid_t tracer = process.tracer();
+  return tracer != 0 && Process(tracer).read("comm") == "criu\n";
+}
+
 void after(asio::io_context& loop, Clock::duration time, std::function<void()> act) {
   const auto timer = std::make_shared<asio::steady_timer>(loop, time);
   timer->async_wait([timer, act = std::move(act)](std::error_code) { act(); });
@@ -256,14 +261,14 @@ void Checkpoints::lift_dump_fence(Watch& watch) {
 }
 
 void Checkpoints::detach(const Vm& vm, const Respond& respond) {
-  begin_watch_for_dump(vm);
+  const Watch& watch = begin_watch_for_dump(vm);
   // A process can stall any look into it, and that must not hold up a departure.
   const auto answer = [respond, is_given = std::make_shared<bool>()](const std::vector<int>& still_tied) {
     if (!std::exchange(*is_given, true)) respond([&] { return json{{"still_tied", still_tied}}; });
   };
   after(loop_, 2 * kDetaching, [answer] { answer({}); });
-  errands_.add([&loop = loop_, netns = vm.netns, answer] {
-    asio::post(loop, std::bind_front(answer, agent::detach(*netns, kDetaching)));
+  errands_.add([&loop = loop_, netns = vm.netns, holder = watch.holder, answer] {
+    asio::post(loop, std::bind_front(answer, agent::detach(*netns, kDetaching, *holder)));
   });
 }
 
@@ -276,20 +281,21 @@ void Checkpoints::watch_for_dump(VmId id, uint64_t admission) {
   const Vm* const vm = registry_.find(id);
   const bool is_away = vm != nullptr && vm->admission == admission && life::has_departed(vm->state);
   const Process process(is_away ? vm->spec.pid : 0);
-  const pid_t tracer = process.tracer();
   // One that is ending has no memory.
   const bool has_process = std::strtoul(process.read("statm").c_str(), nullptr, 10) != 0;
-  if (!is_away || !(has_process || (vm->spec.pid == 0 && watch.fence))) {
+  if (!is_away || (vm->spec.pid != 0 && !has_process)) {
     lift_dump_fence(watch);
     return void(watched_.erase({id, admission}));
   }
-  const bool is_traced = tracer != 0 && Process(tracer).read("comm") == "criu\n";
+  const bool is_traced = is_traced_by_criu(process);
   if (std::exchange(watch.is_traced, is_traced) != is_traced) {
     // A time that the caller has given stands.
     if (is_traced) watch.has_callers_time |= is_awaited(*vm);
     if (!watch.has_callers_time) registry_.await_restore(vm->spec.name, is_traced ? control::kUsualMove : 0s);
-    if (is_traced) errands_.add([netns = vm->netns] { flag_late_resets(*netns); });
   }
+  const bool is_holder_traced = is_traced || is_traced_by_criu(Process(*watch.holder));
+  if (!std::exchange(watch.is_holder_traced, is_holder_traced) && is_holder_traced)
+    errands_.add([netns = vm->netns] { flag_late_resets(*netns); });
   after(loop_, pause, [=, this] { watch_for_dump(id, admission); });
 }
 
@@ -305,10 +311,10 @@ void Checkpoints::checkpoint(const Vm& vm, const json& request, const Respond& r
                          std::ranges::count_if(vm.enrolments, &control::Enrolment::runs_programs) <= 1;
   if (is_fenced) watch.fence = std::make_shared<std::optional<sockets::DumpFence>>();
   errands_.add(
-      [netns = vm.netns, spec = vm.spec, root = request.value("root", 0),
+      [netns = vm.netns, spec = vm.spec, root = request.value("root", 0), holder = watch.holder,
        fence = is_fenced ? watch.fence : nullptr]() mutable -> json {
         if (fence) raise(*std::exchange(fence, nullptr), *netns, spec.netns);
-        control::Checkpoint made = pack(*netns, root, kDetachingForDump);
+        control::Checkpoint made = pack(*netns, root, kDetachingForDump, *holder);
         made.incarnation = spec.incarnation;
         made.addresses = spec.addresses;
         return made;

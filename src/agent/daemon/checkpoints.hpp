@@ -50,6 +50,9 @@ class Checkpoints {
     uint64_t netns_cookie;
     bool has_callers_time = false;
     bool is_traced = false;
+    // A process with a TCP socket, which an errand finds. The VM's own may be unknown, or outlast the dump.
+    std::shared_ptr<std::atomic<pid_t>> holder = std::make_shared<std::atomic<pid_t>>();
+    bool is_holder_traced = false;
     std::shared_ptr<std::optional<sockets::DumpFence>> fence{};  // which an errand raises
   };
 

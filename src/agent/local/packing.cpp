@@ -109,10 +109,10 @@ bool holds_lock_on_file(pid_t pid) {
 
 }  // namespace
 
-std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience) {
+std::vector<int> detach(const Netns& netns, std::chrono::milliseconds patience, std::atomic<pid_t>& holder) {
   const std::set<pid_t> processes = processes_lately_in(netns);
   std::vector<int> still_tied = detach_processes(processes, Rousing::kUnnoticed, patience);
-  flag_unread_resets(processes);
+  holder = flag_unread_resets(processes);
   return still_tied;
 }
 
@@ -120,13 +120,14 @@ void flag_late_resets(const Netns& netns) {
   flag_unread_resets(processes_lately_in(netns));
 }
 
-control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience) {
+control::Checkpoint pack(const Netns& netns, pid_t root, std::chrono::milliseconds patience,
+                         std::atomic<pid_t>& holder) {
   const std::set<pid_t> processes = root != 0 ? family_of(root) : processes_in(netns);
   control::Checkpoint made;
   made.still_tied = detach_processes(processes, Rousing::kAnySleeper, patience);
   made.has_own_locks = std::ranges::any_of(processes, holds_lock_on_file);
   made.connections = connections_in(netns);
-  flag_unread_resets(processes);
+  holder = flag_unread_resets(processes);
   return made;
 }
 

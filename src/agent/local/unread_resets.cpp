@@ -68,8 +68,9 @@ void flag_if_reset(int socket) {
 
 }  // namespace
 
-void flag_unread_resets(const std::set<pid_t>& processes) {
+pid_t flag_unread_resets(const std::set<pid_t>& processes) {
   std::set<std::string> seen;
+  pid_t holder = 0;
   for (const pid_t pid : processes) {
     const Process process(pid);
     const Lender lender(process);
@@ -78,9 +79,11 @@ void flag_unread_resets(const std::set<pid_t>& processes) {
       const base::Descriptor socket = lender.borrow(descriptor);
       const int protocol = socket_option<int>(socket.get(), SO_PROTOCOL);
       if (protocol == IPPROTO_TCP) flag_if_reset(socket.get());
+      if (protocol == IPPROTO_TCP && holder == 0) holder = pid;
       if (protocol >= 0) seen.emplace(link);
     });
   }
+  return holder;
 }
 
 }  // namespace nearwire::agent

@@ -7,7 +7,8 @@
 
 namespace nearwire::agent {
 
-// Looks at every socket of these processes, and takes no error and no byte. It may stall.
-void flag_unread_resets(const std::set<pid_t>& processes);
+// Looks at every socket of these processes, and takes no error and no byte. It may stall. Returns one of
+// them that holds a TCP socket, or 0.
+pid_t flag_unread_resets(const std::set<pid_t>& processes);
 
 }  // namespace nearwire::agent

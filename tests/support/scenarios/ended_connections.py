@@ -56,6 +56,19 @@ def abort_the_last():
     assert line(server) == "aborted"
 
 
+def criu(words):
+    images = folder / "images"
+    images.mkdir(exist_ok=True)
+    options = f"--tcp-established --network-lock nftables -D {images} -o log"
+    host.inside("b", f"criu {words} {options} || (grep Error {images}/log >&2; false)")
+
+
+def dump_and_restore():
+    criu(f"dump -t {client.pid}")
+    client.wait()
+    criu("restore -d")
+
+
 def conclude():
     (folder / "go").touch()
     came = within(60, (folder / "read").is_symlink) and dict(zip(ENDS, os.readlink(folder / "read").split(",")))
