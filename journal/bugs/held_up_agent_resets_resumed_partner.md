@@ -13,3 +13,6 @@ By reasoning, a wait after every standstill or restart would fail it now and the
 **What remains.** An agent that [has seen nothing of the pause](unseen_pause_resets_resumed_partner.md) still allows no time.
 
 **Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py`
+
+**On an overloaded machine it still fails.** At a load of about 75 on 32 cores, the script failed 4 runs of 8 with release 0.5.0, and 3 of 8 with a later build. With that load gone it passed all 16.
+We suspect the waits for the kernel's lock on links, but caught no failure with its logs, so that is not traced.

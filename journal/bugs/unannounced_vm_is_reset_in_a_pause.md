@@ -21,3 +21,4 @@ Until the third second, the script and that death are the same commands and the 
 `Lookalikes.ADeathInTransitAndAPauseBeforeTheAnnouncement` plays both, and checks that the same packets reach the partner's host at the same times for 2 s.
 The script's program does live on in its old namespace, but only because a lab moves a link and no memory. After a true migration the source has nothing left to look at.
 Only the orchestrator knows more, and it needs no new command to say so: `vm arrive` works on a VM that is still paused.
+[The patient setting](../patience.md#what-the-default-still-costs) keeps such a VM for a minute.

@@ -67,6 +67,23 @@ void read_table(const char* path, Counters& counters) {
   }
 }
 
+// `column` is one of /proc/net/dev, from 1.
+std::map<std::string, uint64_t> counts_by_link(int netns, int column) {
+  const base::NetnsVisit visit(netns);
+  std::ifstream file("/proc/thread-self/net/dev");
+  std::map<std::string, uint64_t> counts;
+  for (std::string line; std::getline(file, line);) {
+    const size_t colon = line.find(':');
+    if (colon == std::string::npos) continue;
+    const size_t name = line.find_first_not_of(' ');
+    std::istringstream figures(line.substr(colon + 1));
+    uint64_t& packets = counts[line.substr(name, colon - name)];
+    for (int read = 0; read < column; ++read) figures >> packets;
+  }
+  counts.erase("lo");
+  return counts;
+}
+
 }  // namespace
 
 base::Descriptor try_open_netns(const std::filesystem::path& path) {
@@ -140,20 +157,11 @@ bool is_behind_proxy(int netns) {
 }
 
 std::map<std::string, uint64_t> packets_sent(int netns) {
-  constexpr int kColumn = 10;
-  const base::NetnsVisit visit(netns);
-  std::ifstream file("/proc/thread-self/net/dev");
-  std::map<std::string, uint64_t> sent;
-  for (std::string line; std::getline(file, line);) {
-    const size_t colon = line.find(':');
-    if (colon == std::string::npos) continue;
-    const size_t name = line.find_first_not_of(' ');
-    std::istringstream figures(line.substr(colon + 1));
-    uint64_t& packets = sent[line.substr(name, colon - name)];
-    for (int column = 0; column < kColumn; ++column) figures >> packets;
-  }
-  sent.erase("lo");
-  return sent;
+  return counts_by_link(netns, 10);
+}
+
+std::map<std::string, uint64_t> packets_received(int netns) {
+  return counts_by_link(netns, 2);
 }
 
 bool has_running_link(int netns) {

@@ -33,6 +33,7 @@ std::vector<Address> link_local_addresses(int netns);
 // By each link besides the loopback. Unlike a look at links or addresses, this waits for no lock of the whole
 // machine's, which others can hold for seconds.
 std::map<std::string, uint64_t> packets_sent(int netns);
+std::map<std::string, uint64_t> packets_received(int netns);
 // That takes no lock either. The kernel brings it up to date a while after a carrier has changed.
 bool has_running_link(int netns);
 // Whether one of its links besides the loopback has a carrier. Nothing if it has no such link. A new carrier

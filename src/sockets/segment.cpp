@@ -191,11 +191,15 @@ void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segm
 } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
 }
 
-void Proxies::try_to_plead(const Flow& flow, const Steering& steering, Segment keepalive) try {
+void Proxies::try_to_plead(const Flow& flow, const Steering& steering, Segment keepalive) {
   keepalive.sequence -= kLongAgo;
   keepalive.acknowledged -= kTooLittle;
   keepalive.has_filler = true;
-  send(flow, steering, keepalive);
+  try_to_send_unchanged(flow, steering, keepalive);
+}
+
+void Proxies::try_to_send_unchanged(const Flow& flow, const Steering& steering, const Segment& segment) try {
+  send(flow, steering, segment);
 } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
 }
 

@@ -98,6 +98,8 @@ class Proxies {
   // A peer answers one keepalive in 500 ms, but any number that have a byte. This one's is so old that it
   // enters no stream. A strict firewall drops it, and a reset that it draws does not count.
   void try_to_plead(const Flow& flow, const Steering& steering, Segment keepalive);
+  // Any other segment, whose source need not be an address of this namespace's.
+  void try_to_send_unchanged(const Flow& flow, const Steering& steering, const Segment& segment);
   [[nodiscard]] bool has_prompted() const { return firewall_.has_value(); }
 
  private:

@@ -1,7 +1,9 @@
 // Sweeps of real sockets, in namespaces of the test's own.
 #include <fcntl.h>
 #include <linux/filter.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <deque>
 #include <sstream>
 #include <thread>
@@ -187,6 +189,28 @@ TEST_F(Sweeps, AfterAnExitAFinishedSocketIsResetOnlyOnceItIsWrittenTo) {
     sweep_for(3s);
     EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR), ECONNABORTED);
   }
+}
+
+TEST(SocketTables, SoManyResetsThatTheyAreSharedOutMissNoSocket) {
+  constexpr size_t kConnections = 4500;
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = limit.rlim_max;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  sockets::enter_fresh_namespace();
+  std::deque<sockets::Connection> connections;
+  for (size_t made = 0; made < kConnections; ++made) {
+    const sockets::Connection& connection = connections.emplace_back(sockets::kFamilies[0]);
+    deafen(connection.client);
+    deafen(connection.server);
+  }
+  const base::Descriptor netns = base::current_netns();
+  SocketTable table(netns.get());
+  const std::vector<ListedSocket> listed = table.list({}, steady_now());
+  std::vector<const ListedSocket*> all(listed.size());
+  std::ranges::transform(listed, all.begin(), [](const ListedSocket& socket) { return &socket; });
+  EXPECT_EQ(table.reset(all), 2 * kConnections);
+  EXPECT_TRUE(table.flows().empty());
 }
 
 TEST_F(Sweeps, AWaitingConnectIsResetOnlyIfItBeganBeforeTheDeath) {

@@ -81,8 +81,8 @@ def test_an_error_that_is_read_after_the_agent_has_let_go_is_still_a_reset(lab):
     call = "import socket, sys; s = socket.create_connection(sys.argv[1:]); input('connected'); s.recv(1)"
     partner = lab.start("vm2", PYTHON, "-uc", call, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     partner.wait_for_output("connected")
-    act(lab, "crash", "vm0")
-    wait_until(lambda: fleets(lab)[1]["sockets_reset"] > 0, "the reset")
+    act(lab, "crash", "host0")  # A living host might send the reset itself.
+    wait_until(lambda: fleets(lab)[0]["sockets_reset"] > 0, "the reset")
     lab.cli("agent", "leave", "--state-dir", lab.state_folder("host1"))
     print(file=partner.stdin, flush=True)
     partner.wait(20)

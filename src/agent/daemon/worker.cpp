@@ -13,6 +13,7 @@
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
 #include "agent/daemon/succession.hpp"
+#include "agent/fleet/witness/witness.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
@@ -259,6 +260,7 @@ void work() {
   if (const base::Descriptor table = std::move(files[6]); table) briefing.table = text_in(table);
   base::take_precedence(kWorkersNiceness);
   make_room_for_descriptors();
+  fleet::witness::start();
   start_closer(files[1].get(), files[2].get());
   std::optional<Worker> worker;
   try {

@@ -3,6 +3,7 @@
 
 #include "agent/fleet/check/remains.hpp"
 #include "agent/fleet/monitor.hpp"
+#include "agent/fleet/witness/witness.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "sockets/namespaces.hpp"
@@ -91,6 +92,12 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Ti
                    is_host,
                    netns};
   if (departed) node_.depart(resident, steady_now());
+  if (departed || netns.cookie == 0) {
+    witness::forget(netns.cookie);
+  } else {
+    witness::watch(netns.cookie, vm.netns,
+                   {resident.keys, resident.incarnation, is_host ? Anchor() : resident.anchor});
+  }
   vms_[vm.name].is_being_dumped =
       departed && std::ranges::any_of(hosted(resident), &AddressRecord::is_awaited);
   // Its link may have only just come back, and its kernel repeats a lost ARP request after a second.
@@ -130,6 +137,7 @@ void CrashMonitor::depart(const std::string& name) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) return;
   found->second.departed = true;
+  witness::forget(found->second.netns.cookie);
   node_.depart(found->second.resident, steady_now());
   commit();
 }
@@ -209,6 +217,9 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
   if (!removed) return false;
   LocalVm& vm = removed.mapped();
   ended_.erase(name);
+  // The witness ends a watch itself when the VM's process does.
+  if (removed.mapped().is_host || (!removed.mapped().is_replaced && !has_ended(vm.resident.anchor)))
+    witness::forget(removed.mapped().netns.cookie);
   const bool is_awaited = std::ranges::any_of(hosted(vm.resident), &AddressRecord::is_awaited);
   if (is_awaited && exit != Exit::kCrashed) exit = Exit::kStopped;
   // Its sockets are only noted, since they may be delivering or have other holders.
@@ -244,7 +255,8 @@ void CrashMonitor::condemn(const MonitoredVm& vm, bool had_departed) {
   bool was_here = false;
   for (const Directory::Dossier* known : node_.directory().on_host(identity_.self.endpoint.address)) {
     const AddressRecord record = known->record;
-    const bool is_link_local = record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
+    const bool is_link_local =
+        record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
     if (record.incarnation != vm.incarnation || record.host.boot != identity_.self.boot ||
         (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;
@@ -301,7 +313,8 @@ void CrashMonitor::lose(const MonitoredVm& vm, Exit exit, Time time_to_restore) 
   sweeper_.note_loss();
   const std::vector<AddressKey> keys = keys_of(vm);
   for (AddressRecord record : node_.directory().hosted()) {
-    const bool is_link_local = record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
+    const bool is_link_local =
+        record.key.tenant == key_of_tenant(vm.tenant) && record.key.address.is_link_local();
     if (record.incarnation != vm.incarnation || record.is_awaited() ||
         (!is_link_local && std::ranges::count(keys, record.key) == 0))
       continue;

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A crashed VM's partners get no error while the agent of either host is frozen or cut off.
-# Harm: delay
-# Rank: 37
+# Status: fixed
+# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM crashes while its host's agent is frozen, together with the supervisor. The partner on another host gets its
 error only when that agent runs again.
 

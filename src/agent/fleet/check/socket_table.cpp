@@ -1,6 +1,9 @@
 #include "agent/fleet/check/socket_table.hpp"
 
+#include <thread>
+
 #include "agent/fleet/message.hpp"
+#include "base/jobs.hpp"
 #include "base/netns.hpp"
 #include "base/standstill.hpp"
 #include "sockets/detour.hpp"
@@ -64,12 +67,24 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
          socket.inode});
     listed.back().is_unconfirmed = socket.info.tcpi_bytes_received == 0 && socket.info.tcpi_bytes_acked == 1;
     listed.back().has_bytes_to_send = socket.unacknowledged > 1;
+    listed.back().queued = socket.unacknowledged;
+    listed.back().is_subflow = socket.is_subflow;
     listed.back().spoke = began - Time(socket.info.tcpi_last_data_sent);
   });
   return listed;
 }
 
 }  // namespace
+
+std::vector<const ListedSocket*> held_among(const std::vector<ListedSocket>& sockets) {
+  std::vector<const ListedSocket*> held;
+  for (const ListedSocket& socket : sockets) {
+    const auto& [local, remote] = socket.flow;
+    if (socket.held && !remote.address.is_loopback() && remote.address != local.address)
+      held.push_back(&socket);
+  }
+  return held;
+}
 
 SocketTable::SocketTable(int netns)
     : netns_(netns), diag_(base::in_netns(netns, [] { return std::make_shared<Diag>(); })) {}
@@ -97,7 +112,33 @@ std::vector<sockets::Flow> SocketTable::flows() {
   return flows;
 }
 
+// Each takes the kernel some microseconds, so very many are shared out among the cores.
 size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
+  constexpr size_t kLeastShare = 4096;
+  const size_t shares = std::min<size_t>(sockets.size() / kLeastShare, std::thread::hardware_concurrency());
+  if (shares < 2 || took_detour_) return reset_in_turn(sockets);
+  const base::JobQueue threads(shares, base::JobQueue::Growth::kAtOnce);
+  std::vector<std::future<std::pair<size_t, bool>>> results;
+  for (size_t share = 0; share < shares; ++share) {
+    const size_t start = sockets.size() * share / shares;
+    const auto part = std::span(sockets).subspan(start, sockets.size() * (share + 1) / shares - start);
+    results.push_back(threads.start([this, part] {
+      SocketTable own(netns_);
+      const size_t count = own.reset_in_turn(part);
+      return std::pair(count, own.took_detour_);
+    }));
+  }
+  for (const auto& result : results) result.wait();  // before any throws, since all use `sockets`
+  size_t total = 0;
+  for (auto& result : results) {
+    const auto [count, took_detour] = result.get();
+    total += count;
+    took_detour_ |= took_detour;
+  }
+  return total;
+}
+
+size_t SocketTable::reset_in_turn(std::span<const ListedSocket* const> sockets) {
   if (sockets.empty()) return 0;
   if (!took_detour_) {
     std::vector<sockets::SocketName> names;

@@ -16,6 +16,9 @@ class Diag;  // its <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio inc
 
 namespace nearwire::fleet {
 
+// Those that a program or a listener holds, with a peer outside the VM.
+std::vector<const ListedSocket*> held_among(const std::vector<ListedSocket>& sockets);
+
 class SocketTable {
  public:
   // `netns` must outlive it.
@@ -38,6 +41,7 @@ class SocketTable {
   [[nodiscard]] bool took_detour() const { return took_detour_; }
 
  private:
+  size_t reset_in_turn(std::span<const ListedSocket* const> sockets);
   // Returns nothing if the call was left behind. It may then run on, so it must own what it uses.
   template <typename Result>
   std::optional<Result> try_diag(std::function<Result(sockets::Diag&)> call);

@@ -50,6 +50,8 @@ struct ListedSocket {
   bool has_bytes_to_send = true;
   Time spoke = kNever;       // when it last sent bytes, or else when it was made
   Time heard_by = kForever;  // in place of `heard` for one that CRIU has restored, and at the latest
+  uint32_t queued = 0;       // what it has to send or have acknowledged, with its FIN
+  bool is_subflow = false;   // even if it is closed
 };
 
 // Takes out of `doomed` the sockets in `netns` that are not the crashed VM's.

@@ -366,7 +366,11 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare, std::sha
   const Vm& vm = schedule_->vms.at(name);
   vm->check.relay_remains(SocketQuery::State::kBytesRemain);  // until its step has looked
   schedule_->context->dead.expect();
-  vm->news.crashes.push_back({spare, std::move(note)});
+  Neighbours neighbours;
+  for (const auto& [other, member] : schedule_->vms) {
+    for (const AddressKey& key : member->check.keys()) neighbours.emplace(key.address, nullptr);
+  }
+  vm->news.crashes.push_back({spare, std::move(note), std::move(neighbours)});
   schedule_->wake(vm);
 }
 

@@ -170,15 +170,11 @@ size_t Territory::carry_out(const SweepOrders& orders) {
   return reset;
 }
 
-std::vector<SocketQuery> Territory::silence(const Sparing& spare,
-                                            std::vector<DeadConnections::Beginnings>* had) {
+std::vector<SocketQuery> Territory::silence(
+    const Sparing& spare, std::vector<DeadConnections::Beginnings>* had,
+    const std::function<void(const std::vector<ListedSocket>&)>& show) {
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
-  std::vector<const ListedSocket*> held;
-  for (const ListedSocket& socket : all) {
-    const auto& [local, remote] = socket.flow;
-    if (socket.held && !remote.address.is_loopback() && remote.address != local.address)
-      held.push_back(&socket);
-  }
+  std::vector<const ListedSocket*> held = held_among(all);
   if (spare) spare(netns(), held);
   if (had != nullptr) {
     const base::NetnsVisit visit(netns());
@@ -192,6 +188,7 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
       if (!socket.held) note(socket);
     }
   }
+  if (show) show(all);
   table_.reset(held);
   if (spare) return {};
   std::vector<SocketQuery> words;

@@ -22,9 +22,10 @@ class Territory {
   size_t carry_out(const SweepOrders& orders);
   // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
   // answering. Returns one word of that for each peer, which is true if it has nothing left to deliver.
-  // `had` gets all of the VM's connections, whether held or closed.
+  // `had` gets all of the VM's connections, whether held or closed, and `show` sees them before any is reset.
   std::vector<SocketQuery> silence(const Sparing& spare = {},
-                                   std::vector<DeadConnections::Beginnings>* had = nullptr);
+                                   std::vector<DeadConnections::Beginnings>* had = nullptr,
+                                   const std::function<void(const std::vector<ListedSocket>&)>& show = {});
   // False if some may end beyond its sockets, or have gone with a reset that its peer never got.
   [[nodiscard]] bool shows_every_connection() const;
   // After `silence`, whether its kernel has bytes to deliver, and whether it can.
@@ -41,6 +42,7 @@ class Territory {
     sent_.reset();
   }
   [[nodiscard]] int netns() const { return vm_->netns(); }
+  [[nodiscard]] const std::shared_ptr<Translator>& translator() const { return vm_; }
   [[nodiscard]] const SocketTable& table() const { return table_; }
 
  private:

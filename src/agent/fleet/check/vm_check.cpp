@@ -134,8 +134,12 @@ void VmCheck::silence(const Crash& crash) {
   std::vector<SocketQuery> words;
   bool has_bytes_left = true;
   bool are_all = false;
+  // The witness may be too late for a socket that is aborted here, and knows nothing of a reported crash.
+  const auto reset_partners = [&](const std::vector<ListedSocket>& sockets) {
+    if (!crash.spare) send_resets(territory_.translator(), keys_, sockets, crash.neighbours);
+  };
   try {
-    if (!is_hosts_) words = territory_.silence(crash.spare, &had);
+    if (!is_hosts_) words = territory_.silence(crash.spare, &had, reset_partners);
     if (!is_hosts_) begin_delivery();
     has_bytes_left = territory_.has_bytes_left();
     are_all = !is_hosts_ && territory_.shows_every_connection();

@@ -7,6 +7,7 @@
 #include "agent/fleet/check/delivery.hpp"
 #include "agent/fleet/check/sweeper.hpp"
 #include "agent/fleet/check/territory.hpp"
+#include "agent/fleet/witness/resets.hpp"
 
 namespace nearwire::fleet {
 
@@ -31,6 +32,7 @@ class VmCheck {
   struct Crash {
     Sparing spare;
     mutable std::shared_ptr<const void> note;  // dropped once the sockets are reset
+    Neighbours neighbours;
   };
 
   // What has happened since the last step.
@@ -52,6 +54,7 @@ class VmCheck {
   Time step(const News& news);
   // For the Sweeper's own calls, which cannot meet its destructor.
   void relay_remains(SocketQuery::State remains) const;
+  [[nodiscard]] const std::vector<AddressKey>& keys() const { return keys_; }
 
  private:
   void take_in(const News& news);

@@ -1,0 +1,34 @@
+// Sends the resets of a crashed VM's connections from its host. They reach every partner's kernel by the
+// connection's own path, so they need no agent there, and no knowledge of who the partner is.
+//
+//   The dead VM's socket               Its reset leaves
+//   held by a program                  after kUnheard
+//   closed, and all bytes have arrived once the VM has got no packet for kUnheard, despite its host's pings
+//   closed, with bytes to deliver      the same if the VM has no carrier, or else after kAskingThroughACut
+//
+// A VM that does get a packet has only exited, and its kernel delivers what is left. A reset has a number
+// that the dead socket vouches for, so it can end no other connection. See journal/the-witness.md.
+#pragma once
+
+#include "agent/fleet/check/census.hpp"
+
+namespace nearwire::fleet {
+
+// It outlasts a delayed acknowledgement and a repeat of the FIN. And a partner that dials again at once must
+// do so clearly after the fleet's date of the death, or that call would count as the dead VM's.
+inline constexpr Time kUnheard = kHeartbeat + kTick / 2;
+
+// The addresses of this host's VMs. Those get no packet, since on rings only the crash mark tells a crash
+// from a program's end. Each comes with the namespace in which to abort its sockets, or with none if sweeps
+// will.
+using Neighbours = std::multimap<Address, std::shared_ptr<const base::Descriptor>>;
+
+// Reads the sockets' numbers, after which they may be aborted, and leaves the rest to jobs. Only those at the
+// addresses of `keys` count.
+void send_resets(const std::shared_ptr<Translator>& vm, const std::vector<AddressKey>& keys,
+                 const std::vector<ListedSocket>& sockets, const Neighbours& neighbours);
+
+// Waits for those jobs, unless they are stuck.
+void await_resets();
+
+}  // namespace nearwire::fleet
