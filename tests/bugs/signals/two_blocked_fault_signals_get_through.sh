@@ -1,5 +1,6 @@
 #!/bin/bash
 # Status: fixed
+# Prints: 0 handlers ran
 # Ringless: It checks a program's signals, which the library handles with or without rings.
 #
 # A program has SIGSEGV and SIGBUS blocked, and both are sent to it with kill. On Linux they stay pending.
@@ -7,15 +8,8 @@
 # handlers, SIGBUS kills the program. LTP's sigrelse01, which holds every signal and is sent each, stalls.
 #
 # `control` sends only SIGBUS.
-set -u
-nw=${NEARWIRE:?the path of the nearwire command}
-export NEARWIRE_LAB=${NEARWIRE_LAB:-faults}
-control=0
-[ "${1:-}" = control ] && control=1
-ulimit -c 0
-work=$(mktemp -d) && chmod 755 "$work" && cd "$work" || exit 2
-"$nw" lab up --hosts 1 --vms 1 >/dev/null || { rm -rf "$work"; exit 2; }
-trap '"$nw" lab down; cd /; rm -rf "$work"' EXIT
+# shellcheck source=tests/support/rig/lab.sh
+. "$(dirname "$0")/rig/lab.sh"
 
 cat >blocked.c <<'END'
 #include <poll.h>
@@ -38,11 +32,5 @@ int main(int count, char **words) {
 }
 END
 gcc -DCONTROL=$control blocked.c -o blocked || exit 2
-run() { timeout -s KILL 10 "$nw" lab exec "$@" 2>&1 | tr '\n' ' '; echo "(exit status ${PIPESTATUS[0]})"; }
-result=0
-for action in handlers default; do
-  expected=$(run --plain vm0 -- ./blocked $action 2>/dev/null) came=$(run vm0 -- ./blocked $action 2>/dev/null)
-  printf '%s\n  expected (plain): %s\n  under Nearwire:   %s\n' $action "$expected" "$came"
-  [ "$came" = "$expected" ] || result=11
-done
+for action in handlers default; do compare ./blocked $action; done
 exit $result
