@@ -1,5 +1,7 @@
 # Keeping a firewall's memory of a connection on rings
 
+The probe now also decides whether a connection may keep its rings: see [rings obey the network](rings-obey-the-network.md).
+
 ## The problem
 
 While a connection is on rings its TCP connection is silent. A stateful firewall forgets it, and refuses its

@@ -17,4 +17,6 @@ behind that table is probed from the end that dialled. The first look finds no e
 
 **What is left.** A lost translation draws a reset for what is sent in that half second, or in a new worker's first 5 s. A table that the agent cannot read, and entries that are deleted one by one, wait for the next probe as before.
 
+**Since.** conntrack's events have [replaced the agent's entry](../rings-obey-the-network.md), and they also show entries that are deleted one by one.
+
 **Test.** `tests/bugs/networks/flushed_firewall_drops_the_answer.py`

@@ -7,5 +7,6 @@ read.
 
 **Why it stays.** The only sign of such a timeout is the answer to a probe that comes too late, and by then the firewall has
 forgotten. Every fixed interval has a shorter timeout. [The default](firewall_forgets_slow_heartbeat.md) covers a minute.
+[Probes after each change](../rings-obey-the-network.md) do not help, since such a firewall gives no event.
 
 **Test.** `tests/bugs/networks/unseen_firewall_forgets_connection_on_rings.py` shows it, and is marked as open.

@@ -47,9 +47,9 @@ uint16_t destination_type(int family) {
 }
 
 // A tuple's source is `local`.
-void put_tuple(nlmsghdr* request, const Flow& flow, uint16_t direction = CTA_TUPLE_ORIG) {
+void put_tuple(nlmsghdr* request, const Flow& flow) {
   const Address& source = flow.local.address;
-  nlattr* tuple = mnl_attr_nest_start(request, direction);
+  nlattr* tuple = mnl_attr_nest_start(request, CTA_TUPLE_ORIG);
   nlattr* addresses = mnl_attr_nest_start(request, CTA_TUPLE_IP);
   mnl_attr_put(request, source_type(source.family()), source.raw_size(), source.raw());
   mnl_attr_put(request, destination_type(source.family()), flow.remote.address.raw_size(),
@@ -165,26 +165,6 @@ std::map<Flow, Flow> Conntrack::redirections() {
     netlink_.ask(request, request->nlmsg_len, note);
   }
   return found;
-}
-
-// No packet has port 0. A full table evicts the entries that are not assured, which only a second request can
-// say.
-bool Conntrack::renew_marker(std::chrono::seconds life) {
-  const Address loopback = Address::parse("127.0.0.1");
-  const Flow marker{{loopback, 0}, {loopback, 1}};
-  const auto request_with = [&](uint16_t flags) {
-    Buffer buffer{};
-    nlmsghdr* request = begin_request(buffer, NLM_F_ACK | flags, AF_INET, IPCTNL_MSG_CT_NEW);
-    put_tuple(request, marker);
-    put_tuple(request, marker.reversed(), CTA_TUPLE_REPLY);
-    mnl_attr_put_u32(request, CTA_TIMEOUT, htonl(life.count()));
-    if (flags == 0)
-      mnl_attr_put_u32(request, CTA_STATUS, htonl(IPS_CONFIRMED | IPS_SEEN_REPLY | IPS_ASSURED));
-    return netlink_.ask(request, request->nlmsg_len);
-  };
-  if (request_with(0) != ENOENT || request_with(NLM_F_CREATE) != 0) return false;
-  request_with(0);
-  return true;
 }
 
 std::optional<std::chrono::seconds> Conntrack::idle_timeout() {

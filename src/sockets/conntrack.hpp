@@ -37,9 +37,6 @@ class Conntrack {
   // How long it remembers a silent connection, if it tracks any.
   std::optional<std::chrono::seconds> idle_timeout();
 
-  // Keeps an entry of no connection in the table for `life` more, by which a flush shows. True if it was
-  // gone, and has been put back.
-  bool renew_marker(std::chrono::seconds life);
   bool is_empty();
 
  private:

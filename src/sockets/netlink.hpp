@@ -16,6 +16,8 @@ class Netlink {
 
   explicit Netlink(int protocol);
 
+  [[nodiscard]] int descriptor() const { return mnl_socket_get_fd(socket_.get()); }
+
   // Sends `size` bytes of requests, of which one asks for an acknowledgement or a dump, and shows `visit`
   // each message of the answer. Returns 0 or the kernel's errno.
   int ask(const void* requests, size_t size, const Visitor& visit = {});

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, wait_for_path
+from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, register, route_to, two_vms, wait_for_path
 from harness import NEARWIRE, PYTHON, wait_until
 
 SERVICE = {4: "10.96.0.1", 6: "fd96::1"}
@@ -16,32 +16,6 @@ SERVICE = {4: "10.96.0.1", 6: "fd96::1"}
 def agent(folder):
     with LoneAgent(folder) as running:
         yield running
-
-
-def route_to(agent, name, number):
-    """Makes a namespace at 10.0.NUMBER.2, for which the agent's own is the router. Returns its addresses."""
-    script = f"""set -e
-        sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0
-        ip netns add {name}
-        ip link add name {name} up type veth peer eth0 netns {name}
-        ip address add 10.0.{number}.1/24 dev {name}
-        ip address add fd00:{number}::1/64 dev {name} nodad
-        ip -n {name} link set eth0 up
-        ip -n {name} address add 10.0.{number}.2/24 dev eth0
-        ip -n {name} address add fd00:{number}::2/64 dev eth0 nodad
-        ip -n {name} route add default via 10.0.{number}.1
-        ip -n {name} route add default via fd00:{number}::1"""
-    agent.run("sh", "-c", script)
-    return [f"10.0.{number}.2", f"fd00:{number}::2"]
-
-
-def register(agent, name, addresses, *more):
-    agent.cli("vm", "add", name, "--netns", f"/run/netns/{name}", "--address", *addresses, *more)
-
-
-def two_vms(agent):
-    for number, name in enumerate(["a", "b"], 1):
-        register(agent, name, route_to(agent, name, number))
 
 
 def start_echo(agent, address, port=PORT, client="a", server="b"):

@@ -65,12 +65,10 @@ ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory
       memory_(std::move(memory)),
       unplaced_(std::move(unplaced)),
       ticking_(loop, channels_),
-      probing_(loop, channels_),
+      probing_(commons_, channels_, probe_interval, [this](HeldChannel& blocked) { drop(blocked); }),
       // A guest may still hold channels of an earlier agent, or of another host's.
       next_id_(uint64_t{std::random_device()()} << 31),
-      timer_(loop, Clock::time_point::max()),
-      probe_interval_(probe_interval),
-      shortest_probe_interval_(kSlowTick) {}
+      timer_(loop, Clock::time_point::max()) {}
 
 bool ChannelTable::has_room_for(const HeldChannel::End& one, const HeldChannel::End& other) {
   return find_with_room({one, other}) != nullptr || find_with_room({other, one}) != nullptr ||
@@ -210,6 +208,7 @@ HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
     ++own.count_by_peer[&channel->vm(1 - side)];
     ++count_by_vm_[&channel->vm(side)];
   }
+  probing_.add(*channel);
   size_budget();
   tick_within(kTick);
   if (channels_.size() == 1) watch_for_stalls();
@@ -222,6 +221,7 @@ void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> f
   const int founder = founder_of(ends);
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
   channel.adopt();
+  probing_.note_change(channel.vm(0));  // nobody has watched for one
   const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
   if (has_grown) grown_.insert(&channel);
   // A guest can forge the record of grants, or a whole channel with itself. By the rules nobody gets so much.
@@ -264,8 +264,12 @@ void ChannelTable::widen(Party& party, const wire::Widen& message) {
 }
 
 void ChannelTable::probe(Party& party, const wire::Probe& message) {
-  HeldChannel* channel = find(message.channel, party, message.side);
-  if (channel != nullptr && probe_interval_.count() != 0) channel->probe(message.slot, message.side);
+  if (HeldChannel* channel = find(message.channel, party, message.side)) probing_.hear(message, *channel);
+}
+
+void ChannelTable::unanswered(Party& party, const to_broker::Unanswered& message) {
+  const int side = find(message.channel, party, 0) != nullptr ? 0 : 1;
+  if (HeldChannel* channel = find(message.channel, party, side)) probing_.hear(message, *channel);
 }
 
 // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
@@ -306,6 +310,7 @@ std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason ref
   std::erase(by_ends_.at(ends), &channel);
   if (by_ends_.at(ends).empty()) by_ends_.erase(ends);
   grown_.erase(&channel);
+  probing_.remove(channel);
   std::unique_ptr<HeldChannel> dropped = std::move(channels_.extract(channel.id()).mapped());
   if (--between_vms_.at(vms_of(ends)).channels == 0) between_vms_.erase(vms_of(ends));
   for (const Pair& pair : waiting) {
@@ -430,9 +435,8 @@ void ChannelTable::tick() {
                          is_memory_spare());
     return channel->pool().blocks() <= Pool::kFirstBlocks;
   });
-  ask_firewalls();
   if (!ended_.empty()) tick_within(kTick);
-  if (!channels_.empty()) tick_within(grown_.empty() ? shortest_probe_interval_ : kTick);
+  if (!channels_.empty()) tick_within(grown_.empty() ? kSlowTick : kTick);
 }
 
 void ChannelTable::tick_all() {
@@ -461,41 +465,6 @@ void ChannelTable::watch_for_stalls() {
       watching_.begin(kTick / 4, [](const auto& held) { held->report_stalls(); });
     watch_for_stalls();
   });
-}
-
-void ChannelTable::ask_firewalls() {
-  if (probe_interval_.count() == 0 || Clock::now() < next_probe_ || probing_.is_under_way()) return;
-  next_probe_ = Clock::time_point::max();
-  to_local::AskFirewalls question;
-  for (const auto& [two, share] : between_vms_) question.vms.insert({two.first->id, two.second->id});
-  commons_.local(std::move(question));
-}
-
-void ChannelTable::probe(const to_broker::FirewallsFlushed& flushed) {
-  if (probe_interval_.count() == 0) return;
-  commons_.firewalls_flushed = Clock::now();
-  const auto is_behind = [&](const Vm& vm) {
-    return flushed.owners.contains(vm.id) || flushed.owners.contains({});
-  };
-  for (const auto& [id, channel] : channels_) {
-    if (is_behind(channel->vm(0)) || is_behind(channel->vm(1))) channel->probe_all();
-  }
-}
-
-void ChannelTable::probe(const to_broker::Firewalls& firewalls) {
-  const auto interval_for = [this, firewalls](const Vm& vm) -> Clock::duration {
-    const auto timeout = firewalls.timeouts.find(vm.id);
-    if (timeout == firewalls.timeouts.end()) return probe_interval_;
-    return std::clamp<Clock::duration>(Clock::duration(timeout->second) / 3, kTick, probe_interval_);
-  };
-  shortest_probe_interval_ = kSlowTick;
-  for (const auto& [vm, channels] : count_by_vm_)
-    shortest_probe_interval_ = std::min(shortest_probe_interval_, interval_for(*vm));
-  probing_.begin(shortest_probe_interval_ / 3, [interval_for](const auto& channel) {
-    channel->probe(std::min(interval_for(channel->vm(0)), interval_for(channel->vm(1))));
-  });
-  next_probe_ = Clock::now() + shortest_probe_interval_ / 2;
-  if (!channels_.empty()) tick_within(shortest_probe_interval_);
 }
 
 }  // namespace nearwire::agent

@@ -12,8 +12,7 @@
 #include <unordered_set>
 #include <vector>
 
-#include "agent/broker/held_channel.hpp"
-#include "agent/broker/tour.hpp"
+#include "agent/broker/probing.hpp"
 #include "agent/channels/budget.hpp"
 #include "agent/channels/waking.hpp"
 
@@ -23,7 +22,7 @@ class ChannelTable {
  public:
   // An offer whose channel was sealed before it got its slot.
   using Unplaced = std::function<void(Party&, const wire::Offer&)>;
-  using Channels = std::map<uint64_t, std::unique_ptr<HeldChannel>>;  // by id
+  using Channels = Probing::Channels;
 
   ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
                const to_local::Line& local, std::chrono::seconds probe_interval, const LeaseSigner& signer,
@@ -42,9 +41,8 @@ class ChannelTable {
   void unread(const Vm& vm, const wire::Unread& message);
   void widen(Party& party, const wire::Widen& message);
   void probe(Party& party, const wire::Probe& message);
-  // Probes the connections that are due, well before a firewall would forget them.
-  void probe(const to_broker::Firewalls& firewalls);
-  void probe(const to_broker::FirewallsFlushed& flushed);
+  void unanswered(Party& party, const to_broker::Unanswered& message);
+  Probing& probing() { return probing_; }
   void readers_set(const to_broker::ReadersSet& message) { commons_.sealing.hear(message); }
 
   // Takes over a channel that an earlier agent made for those two processes, which are by side.
@@ -115,7 +113,6 @@ class ChannelTable {
   [[nodiscard]] bool is_memory_spare() const { return memory_->used < memory_->capacity / 8 * 5; }
   [[nodiscard]] uint32_t price_for(const Pool& pool) const;
   [[nodiscard]] int64_t count_hoarded() const;
-  void ask_firewalls();
   void watch_for_stalls();
 
   HeldChannel::Commons commons_;
@@ -125,7 +122,7 @@ class ChannelTable {
   BellFoundry bells_;
   Channels channels_;
   Tour<Channels> ticking_;
-  Tour<Channels> probing_;
+  Probing probing_;
   Tour<Channels> watching_{commons_.loop, channels_};
   std::unordered_map<HeldChannel::Ends, std::vector<HeldChannel*>, HashOfEnds> by_ends_;  // oldest first
   std::unordered_map<const Party*, OfParty> by_party_;
@@ -139,9 +136,6 @@ class ChannelTable {
   asio::steady_timer timer_;
   asio::steady_timer next_watch_{commons_.loop};
   Clock::time_point next_tick_of_all_;
-  std::chrono::seconds probe_interval_;  // 0: never
-  Clock::duration shortest_probe_interval_;
-  Clock::time_point next_probe_;
 };
 
 }  // namespace nearwire::agent

@@ -199,11 +199,13 @@ void HeldChannel::attach(const Pair& pair) {
   }
   commons_.signer.write(memory(), id_, slot, lease);
   commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
+  commons_.with_new_connections.insert(id_);
   unused_ticks_ = 0;
-  // A flush is found only after a while, so a connection that has been quiet for longer is probed in any
+  // A change is found only after a while, so a connection that has been quiet for longer is probed in any
   // case.
   constexpr int64_t kMostSettledMs = 1000;
-  const auto since = std::max({ends_[0].party->began, ends_[1].party->began, commons_.firewalls_flushed});
+  const auto since = std::max({ends_[0].party->began, ends_[1].party->began, commons_.network_changed,
+                               vm(0).network_changed, vm(1).network_changed});
   const auto settled_ms =
       static_cast<uint32_t>(std::min((Clock::now() - since) / std::chrono::milliseconds(1), kMostSettledMs));
   for (const uint16_t side : {0, 1}) {
@@ -243,39 +245,6 @@ std::vector<Pair> HeldChannel::seal() {
   if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
   commons_.sealing.begin(id_, file_, slots, std::move(sides));
   return std::exchange(waiting_, {});
-}
-
-void HeldChannel::probe(Clock::duration interval) {
-  // Channels that were made together should not come due together. The rounds go by the machine's clock, so a
-  // new worker does not put them off.
-  constexpr int kPhases = 32;
-  const auto now = Clock::now();
-  const auto round_at = [&](Clock::time_point time) {
-    return (time.time_since_epoch() + interval * static_cast<int>(id_ % kPhases) / kPhases) / interval;
-  };
-  if (round_at(now) != round_at(probed_) && file_->slot_errands == 0) probe_all();
-}
-
-void HeldChannel::probe_all() {
-  if (!has_room_for_errand()) return;
-  probed_ = Clock::now();
-  // A firewall or a translation that has lost a connection picks it up again only from the end that dialled.
-  std::array<std::vector<SlotEnd>, 2> by_side;
-  for (const uint32_t slot : live_slots()) {
-    const int side = (memory().tenancy(slot, 1).state.load() & Tenancy::kHasDialled) != 0 ? 1 : 0;
-    by_side[side].push_back(end_of(slot, side));
-  }
-  for (const int side : {0, 1}) send_probes(side, std::move(by_side[side]));
-}
-
-void HeldChannel::probe(uint32_t slot, int side) {
-  if (slot < leases_.size() && leases_[slot].is_live && has_room_for_errand())
-    send_probes(side, {end_of(slot, side)});
-}
-
-void HeldChannel::send_probes(int side, std::vector<SlotEnd> senders) {
-  if (!senders.empty())
-    commons_.local(to_local::Probe{ends_[side].party->session, KeptSlots(file_), std::move(senders)});
 }
 
 void HeldChannel::report_stalls() {

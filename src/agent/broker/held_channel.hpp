@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <set>
+#include <unordered_set>
 #include <vector>
 
 #include "agent/broker/sealing.hpp"
@@ -34,7 +35,8 @@ class HeldChannel {
     Errands file_errands;  // for ChannelFile's calls, which either of two VMs can hold up
     const to_local::Line& local;
     Sealing sealing{loop, local, file_errands};
-    Clock::time_point firewalls_flushed{};
+    Clock::time_point network_changed{};                  // the host's
+    std::unordered_set<uint64_t> with_new_connections{};  // channels, until Probing has seen to them
   };
 
   // Who pays for a channel.
@@ -73,16 +75,12 @@ class HeldChannel {
   // A guest has sealed a slot in which `side` has bytes unread.
   void note_unread(uint32_t slot, int side);
   void widen(const wire::Widen& message);
-  void probe(uint32_t slot, int side);
   // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
   void grow_to(uint32_t blocks, int payer);
 
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
 
-  // Probes each connection, if the last time is about `interval` ago.
-  void probe(Clock::duration interval);
-  void probe_all();
   // Tells a side with keepalive if the other has unread bytes, and has read none since the last call.
   void report_stalls();
   // Counts the calls in a row at which the channel has carried no connection.
@@ -91,6 +89,7 @@ class HeldChannel {
   void audit();
 
   [[nodiscard]] const std::vector<Lease>& leases() const { return leases_; }
+  [[nodiscard]] SlotEnd end_of(uint32_t slot, int side) const;
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] bool has_unread(int side) const;
   [[nodiscard]] bool is_left_by(int side) const;
@@ -99,7 +98,6 @@ class HeldChannel {
 
  private:
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
-  [[nodiscard]] SlotEnd end_of(uint32_t slot, int side) const;
   [[nodiscard]] std::vector<uint32_t> live_slots() const;
   void add_lease(const Lease& lease);
   // The bytes that so many slots in all would add to what the channel has paid for.
@@ -110,7 +108,6 @@ class HeldChannel {
   void see_to_unread(int side, const std::vector<uint32_t>& slots);
   [[nodiscard]] bool has_room_for_errand() const;
   void settle_adopted_slots(int side);
-  void send_probes(int side, std::vector<SlotEnd> senders);
 
   Commons& commons_;
   uint64_t id_;
@@ -126,7 +123,6 @@ class HeldChannel {
   size_t unreaped_ = 0;        // connections admitted since slots were last freed
   uint32_t unused_ticks_ = 0;
   std::array<uint32_t, 2> progress_{};  // by side: the sum of its positions in the rings that it reads
-  Clock::time_point probed_ = Clock::now();
 };
 
 }  // namespace nearwire::agent

@@ -291,6 +291,17 @@ bool Pairing::are_fresh(Offer& one, Offer& other) {
   return std::min(one.examined, other.examined) >= oldest;
 }
 
+bool Pairing::is_blocked(const Offer& one, const Offer& other) {
+  const uint32_t acknowledged = one.sequences.value().unacknowledged + other.sequences.value().unacknowledged;
+  bool is_either = false;
+  for (const Offer* offer : {&one, &other}) {
+    BlockedSockets& blocked = offer->party->vm.blocked;
+    blocked.note_progress(offer->message.cookie, acknowledged);
+    is_either |= blocked.contains(offer->message.cookie);
+  }
+  return is_either;
+}
+
 void Pairing::try_to_pair(Offer& ours) {
   const Key& key = ours.key();
   if (!is_allowed(ours) || key.flow.local == key.flow.remote) return;
@@ -322,6 +333,10 @@ void Pairing::try_to_pair(Offer& ours) {
         !sockets::are_one_connection(*ours.sequences, *theirs.sequences)) {
       unproved = &theirs;
       continue;
+    }
+    if (is_blocked(ours, theirs)) {
+      reject(theirs, Reason::kBlocked);
+      return reject(ours, Reason::kBlocked);
     }
     const std::array parties{ours.party, theirs.party};
     const Pair pair{ours.message, theirs.message};

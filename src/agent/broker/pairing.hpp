@@ -111,6 +111,8 @@ class Pairing {
   [[nodiscard]] bool is_allowed(const Offer& offer) const;
   // Has either examined again if that was before the other came, and is then false.
   bool are_fresh(Offer& one, Offer& other);
+  // For two that are proved to be one connection.
+  static bool is_blocked(const Offer& one, const Offer& other);
   void try_to_pair(Offer& offer);
   void try_again(const Offer& offer);
   void prove_later(Offer& one, Offer& other);

@@ -20,6 +20,7 @@ Party* Parties::find(SessionId session) const {
 // If the VM is not here, the session has been dismissed since.
 void Parties::hear(const to_broker::Began& message, Vm& vm) {
   if (!vm.is_here()) return;
+  if (parties_.empty()) local_(to_local::WatchNetworks{true});
   vm.parties.insert(
       (parties_[message.session] = std::make_shared<Party>(message.session, vm, message.pid, local_)).get());
 }
@@ -61,6 +62,7 @@ void Parties::end(Party& party) {
   pairing_.forget(party);
   party.vm.parties.erase(&party);
   parties_.erase(SessionId(party.session));
+  if (parties_.empty()) local_(to_local::WatchNetworks{false});
 }
 
 void Parties::dismiss(Vm& vm) {

@@ -29,8 +29,10 @@ class Parties {
   void hear(const to_broker::Ended& message, Party& party);
   void hear(to_broker::Found message);
   void hear(const to_broker::Taking& message);
-  void hear(const to_broker::Firewalls& message) { channels_.probe(message); }
-  void hear(const to_broker::FirewallsFlushed& message) { channels_.probe(message); }
+  void hear(const to_broker::Firewalls& message) { channels_.probing().hear(message); }
+  void hear(const to_broker::NetworkChanged& /*message*/, Vm& vm) { channels_.probing().note_change(vm); }
+  void hear(const to_broker::HostsNetworkChanged& /*message*/) { channels_.probing().note_hosts_change(); }
+  void hear(const to_broker::Unanswered& message, Party& party) { channels_.unanswered(party, message); }
   void hear(const to_broker::ReadersSet& message) { channels_.readers_set(message); }
 
   [[nodiscard]] Party* find(SessionId session) const;

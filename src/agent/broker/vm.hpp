@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "agent/broker/blocked_sockets.hpp"
 #include "agent/broker/channel_supplier.hpp"
 #include "agent/broker/life.hpp"
 #include "agent/broker/records.hpp"
@@ -73,6 +74,8 @@ struct Vm {
   std::set<Party*> parties;
   std::set<Rank> unexamined;  // offers, of which one batch at a time is with the local part
   std::optional<Clock::time_point> examined_since;
+  Clock::time_point network_changed;
+  BlockedSockets blocked;
 
   // Memory for new channels and for growth is counted apart, so that a VM whose channels have grown can still
   // get a new one.

@@ -41,6 +41,8 @@ Explanation explain(const Broker& broker, const Vm& vm, const serial::Listed::Ro
   if (row.pid != 0 && row.reason == wire::Reason::kNone) return {Cause::kOnRings};
   if (peer == nullptr) return {Cause::kRemote};
   if (peer->supplier != vm.supplier) return {Cause::kOtherKernel};
+  if (vm.blocked.contains(row.socket.cookie) && would_get_rings(cause_of(row.reason)))
+    return {Cause::kBlocked};
   if (row.pid != 0) return {cause_of(row.reason)};
   if (!row.socket.established) return {Cause::kClosing};
   if (row.socket.inode == 0) return {Cause::kNotAccepted};

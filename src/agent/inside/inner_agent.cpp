@@ -115,7 +115,8 @@ void InnerAgent::act(const serial::ResetOnClose& message) {
 }
 
 void InnerAgent::act(const serial::Probe& message) {
-  local_.hear(to_local::Probe{message.session, keep(message.slots), ends_of(message.slots)});
+  local_.hear(to_local::Probe{message.session, message.slots.channel, keep(message.slots),
+                              ends_of(message.slots), message.patience_ms});
 }
 
 void InnerAgent::act(const serial::Widen& message) {
@@ -198,8 +199,8 @@ void InnerAgent::pass_on(to_broker::Message message) {
     if constexpr (std::is_same_v<Message, to_broker::Taking>) takings_.insert(one.ticket);
     if constexpr (std::is_same_v<Message, to_broker::Began>) pids_[one.session] = one.pid;
     if constexpr (std::is_same_v<Message, to_broker::Ended>) pids_.erase(one.session);
-    if constexpr (std::is_same_v<Message, to_broker::FirewallsFlushed>)
-      tell_host(serial::FirewallFlushed{kVm});
+    if constexpr (std::is_same_v<Message, to_broker::Began> || std::is_same_v<Message, to_broker::Ended>)
+      local_.hear(to_local::WatchNetworks{!pids_.empty()});
     if constexpr (std::is_same_v<Message, to_broker::Firewalls>)
       tell_host(serial::Firewall{static_cast<uint32_t>(one.timeouts[kVm].count())});
     if constexpr (serial::kIsAmong<Message, serial::ToHost>) tell_host(std::move(one));

@@ -149,8 +149,7 @@ Examiner::Examiner(asio::io_context& loop, const to_broker::Line& broker)
       host_(std::make_shared<HostFirewalls>(threads_ + 1)),
       modules_(base::JobQueue().start([] { load_modules(); })),
       batches_(loop, threads_, Errands::Growth::kAtOnce),
-      askings_(loop),
-      watch_(loop, askings_, broker) {
+      askings_(loop) {
   if (const int refusal = sockets::bpf_refusal())
     log::warning("bpf_refused", {{"error", std::generic_category().message(refusal)}});
   // Loaded now, so that no offer waits for it and a shortage of descriptors cannot fail it for good.
@@ -170,37 +169,14 @@ void Examiner::examine(const Site& site, std::vector<Case> cases) {
 void Examiner::start_job() {
   if (gathered_.empty()) return;
   gathered_cases_ = 0;
-  std::map<VmId, std::weak_ptr<Network>> networks;
-  for (const Batch& batch : gathered_) networks.emplace(batch.vm, batch.network);
   auto job = [hosts = host_, modules = modules_, batches = std::exchange(gathered_, {})] {
     modules.wait();
     std::vector<to_broker::Examined> answers;
     hosts->lend([&](Conntrack& host) { answers = examine_all(batches, host); });
     return answers;
   };
-  batches_.add(std::move(job), [this, networks](std::future<std::vector<to_broker::Examined>> answers) {
-    for (to_broker::Examined& answer : answers.get()) {
-      if (std::ranges::any_of(answer.findings, [](const Finding& each) { return each.in_vm.has_value(); }))
-        watch_firewall(answer.vm, networks.at(answer.vm));
-      if (std::ranges::any_of(answer.findings, [](const Finding& each) { return each.in_host.has_value(); }))
-        watch_hosts_firewall();
-      broker_(std::move(answer));
-    }
-  });
-}
-
-void Examiner::watch_firewall(VmId vm, std::weak_ptr<Network> network) {
-  watch_.watch(vm, [network = std::move(network)](std::chrono::seconds life) {
-    const std::shared_ptr<Network> own = network.lock();
-    return own && own->with_firewall([&](Conntrack& table) { return table.renew_marker(life); });
-  });
-}
-
-void Examiner::watch_hosts_firewall() {
-  watch_.watch(std::nullopt, [hosts = host_](std::chrono::seconds life) {
-    std::packaged_task<bool(Conntrack&)> renew([&](Conntrack& table) { return table.renew_marker(life); });
-    hosts->lend(std::ref(renew));
-    return renew.get_future().get();
+  batches_.add(std::move(job), [this](std::future<std::vector<to_broker::Examined>> answers) {
+    for (to_broker::Examined& answer : answers.get()) broker_(std::move(answer));
   });
 }
 
@@ -230,30 +206,18 @@ std::vector<to_broker::Examined> Examiner::examine_all(const std::vector<Batch>&
 }
 
 void Examiner::ask_firewalls(std::map<VmId, std::shared_ptr<Network>> networks) {
-  struct Timeouts {
-    std::chrono::seconds of_host{};
-    std::map<VmId, std::pair<std::chrono::seconds, std::weak_ptr<Network>>> of_vms;
-  };
   auto job = [hosts = host_, networks = std::move(networks)] {
-    Timeouts read;
-    hosts->lend([&](Conntrack& host) { read.of_host = timeout_from([&] { return host.idle_timeout(); }); });
+    std::chrono::seconds of_host{};
+    hosts->lend([&](Conntrack& host) { of_host = timeout_from([&] { return host.idle_timeout(); }); });
+    to_broker::Firewalls answer;
     for (const auto& [vm, network] : networks) {
       const auto own = [&its = *network] { return its.with_firewall(std::mem_fn(&Conntrack::idle_timeout)); };
-      read.of_vms[vm] = {timeout_from(own), network};
-    }
-    return read;
-  };
-  askings_.add(std::move(job), [this](std::future<Timeouts> result) {
-    const Timeouts read = result.get();
-    if (read.of_host != kNever) watch_hosts_firewall();
-    to_broker::Firewalls answer;
-    for (const auto& [vm, own] : read.of_vms) {
-      if (own.first != kNever) watch_firewall(vm, own.second);
-      if (const auto timeout = std::min(read.of_host, own.first); timeout != kNever)
+      if (const auto timeout = std::min(of_host, timeout_from(own)); timeout != kNever)
         answer.timeouts.emplace(vm, timeout);
     }
-    broker_(std::move(answer));
-  });
+    return answer;
+  };
+  askings_.add(std::move(job), [this](std::future<to_broker::Firewalls> answer) { broker_(answer.get()); });
 }
 
 }  // namespace nearwire::agent

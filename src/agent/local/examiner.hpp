@@ -1,7 +1,6 @@
 // The kernel's part of pairing. It runs away from the loop, a batch at a time, and on several cores at once.
 #pragma once
 
-#include "agent/local/firewall_watch.hpp"
 #include "agent/local/site.hpp"
 
 namespace nearwire::agent {
@@ -28,9 +27,6 @@ class Examiner {
     std::vector<Case> cases;
   };
 
-  void watch_firewall(VmId vm, std::weak_ptr<Network> network);
-  void watch_hosts_firewall();
-
   static std::vector<to_broker::Examined> examine_all(const std::vector<Batch>& batches,
                                                       sockets::Conntrack& host);
   void start_job();
@@ -42,7 +38,6 @@ class Examiner {
   std::shared_future<void> modules_;  // those that a hand-back needs. No offer is examined before
   Errands batches_;
   Errands askings_;
-  FirewallWatch watch_;
   std::vector<Batch> gathered_;  // for the next job
   size_t gathered_cases_ = 0;
 };

@@ -29,20 +29,6 @@ base::Descriptor borrow(const Lender& lender, const SlotEnd& end) {
   return {};
 }
 
-// Only while nothing else is happening to the end.
-template <typename Use>
-void with_loan(const Lender& lender, const SlotEnd& end, Use use) {
-  uint32_t undisturbed =
-      Tenancy::kAttached | (end.state->load() & (Tenancy::kHasDialled | Tenancy::kHasIdleChild));
-  if (!end.state->compare_exchange(undisturbed, undisturbed | Tenancy::kLingerBegun)) return;
-  if (const base::Descriptor socket = borrow(lender, end)) {
-    // The guest waits only so long for a loan, and a probe would take a hand-back out of repair mode.
-    const sockets::Exclusive exclusive(end.cookie);
-    use(socket.get());
-  }
-  end_loan(end);
-}
-
 // A reader that has saved its ring's bytes leaves the slot, and counts them down in a mark on the socket.
 bool has_read_everything(int socket, const SlotEnd& reader) {
   return (reader.state->load() & Tenancy::kDrained) != 0 ||
@@ -155,17 +141,17 @@ void reset_on_close(const Process& process, const std::vector<SlotEnd>& readers,
   }
 }
 
-void send_probes(const Process& process, const std::vector<SlotEnd>& senders) {
-  const Lender lender(process);
-  for (const SlotEnd& sender : senders) {
-    with_loan(lender, sender, [](int socket) {
-      // Leaving repair mode sends a probe even if the socket never entered it. It also clears SO_REUSEADDR.
-      const int reuse = socket_option<int>(socket, SO_REUSEADDR);
-      const int off = TCP_REPAIR_OFF;
-      setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
-      if (reuse > 0) setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
-    });
+void with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use) {
+  uint32_t undisturbed =
+      Tenancy::kAttached |
+      (end.state->load() & (Tenancy::kHasDialled | Tenancy::kHasIdleChild | Tenancy::kAwaitsRoom));
+  if (!end.state->compare_exchange(undisturbed, undisturbed | Tenancy::kLingerBegun)) return;
+  if (const base::Descriptor socket = borrow(lender, end)) {
+    // The guest waits only so long for a loan, and a probe would take a hand-back out of repair mode.
+    const sockets::Exclusive exclusive(end.cookie);
+    use(socket.get());
   }
+  end_loan(end);
 }
 
 void widen_buffer(const Process& process, const SlotEnd& sender, const wire::Widen& message) {

@@ -5,6 +5,7 @@
 // program's own close.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "agent/channels/slot_end.hpp"
@@ -19,8 +20,9 @@ namespace nearwire::agent {
 // If the process has died, its idle child is looked for in the namespace with the inode `netns`.
 void reset_on_close(const Process& process, const std::vector<SlotEnd>& readers, ino_t netns = 0);
 
-// Sends a window probe on each kernel connection, so that firewalls on its way keep their state.
-void send_probes(const Process& process, const std::vector<SlotEnd>& senders);
+// Calls `use` with the socket, unless that is not to be had or something else is happening to the end.
+void with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use);
+
 void widen_buffer(const Process& process, const SlotEnd& sender, const wire::Widen& message);
 
 }  // namespace nearwire::agent

@@ -47,11 +47,13 @@ void Local::hear(to_local::Message message) {
 void Local::act(to_local::AddVm& message) {
   const VmId vm = message.vm;
   sites_[vm] = std::make_unique<Site>(rota_, std::move(message));
+  networks_.add(*sites_[vm]);
 }
 
 void Local::act(to_local::DropVm& message) {
   hear(to_local::ShutDoors{message.vm, false});
   hear(to_local::Dismiss{message.vm});
+  networks_.remove(message.vm);
   sites_.erase(message.vm);
 }
 

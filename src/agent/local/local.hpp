@@ -8,6 +8,8 @@
 #include "agent/local/door.hpp"
 #include "agent/local/examiner.hpp"
 #include "agent/local/map_watch.hpp"
+#include "agent/local/network_watch.hpp"
+#include "agent/local/prober.hpp"
 #include "agent/local/survey.hpp"
 #include "agent/local/takers.hpp"
 #include "agent/placement/homes.hpp"
@@ -42,8 +44,6 @@ class Local : Session::Handler {
   std::function<std::vector<DeviceChannel>()> device_channels = [] { return std::vector<DeviceChannel>(); };
 
  private:
-  static constexpr size_t kMostProbingThreads = 1024;  // a VM can keep one stuck
-
   using Surveys = std::map<Site*, std::shared_ptr<Survey>>;
 
   // local.cpp: VMs and their doors.
@@ -56,6 +56,7 @@ class Local : Session::Handler {
   static void act(to_local::ExpectUnmetGuests& message, Site& site);
   void act(to_local::AwaitStragglers& message, Site& site);
   void act(to_local::AskFirewalls& message);
+  void act(to_local::WatchNetworks& message) { networks_.set_watching(message.is_wanted); }
   void act(to_local::AnswerTaker& message);
   Door::Handlers handlers_for(Site& site);
   void note_taking(Site& site, Door::Taker taker);
@@ -95,12 +96,13 @@ class Local : Session::Handler {
   LeaseSigner signer_;
   to_broker::Line broker_;
   Hearing hearing_{rota_.loop()};
-  base::JobQueue probing_{kMostProbingThreads};
+  Prober prober_{rota_.loop(), broker_};
   MapWatch maps_{rota_.loop()};
   Homes homes_{rota_.loop()};
   sockets::HandBackService hand_backs_;
   Examiner examiner_{rota_.loop(), broker_};
   std::map<VmId, std::unique_ptr<Site>> sites_;
+  NetworkWatch networks_{rota_.loop(), sites_, broker_};
   std::unordered_map<SessionId, Session*> sessions_;
   std::map<std::pair<const Site*, pid_t>, Session*> absent_;           // some of those
   std::set<const Session*> told_of_far_;                               // likewise

@@ -176,10 +176,7 @@ void Local::act(to_local::ResetOnClose& message, Session& session) {
 }
 
 void Local::act(to_local::Probe& message, Session& session) {
-  session.site().errands.add_by_way_of(probing_,
-                                       [message = std::move(message), process = session.shared_process()] {
-                                         send_probes(*process, message.senders);
-                                       });
+  prober_.probe(session, std::move(message));
 }
 
 void Local::act(to_local::Widen& message, Session& session) {

@@ -88,6 +88,10 @@ struct AwaitStragglers {
 struct AskFirewalls {
   std::set<VmId> vms;
 };
+// While it is wanted, changes are told by NetworkChanged and HostsNetworkChanged.
+struct WatchNetworks {
+  bool is_wanted;
+};
 // A VM with that address is here now. See protocol/wire/far_addresses.hpp.
 struct Arrival {
   uint32_t address_hash;
@@ -131,10 +135,13 @@ struct ResetOnClose {
   KeptSlots slots;
   std::vector<SlotEnd> readers;
 };
+// Answered by Unanswered, if any of them gets no answer from its peer within that time.
 struct Probe {
   SessionId session;
+  uint64_t channel;
   KeptSlots slots;
   std::vector<SlotEnd> senders;
+  uint32_t patience_ms;
 };
 struct Widen {
   SessionId session;
@@ -156,7 +163,7 @@ struct EndSeal {
 using Message =
     std::variant<AddVm, DropVm, TakeDoor, OpenDoor, OpenPartingDoor, ShutDoors, Dismiss, SealOrphans, Recover,
                  AwaitStragglers, AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, AnswerTaker,
-                 ResetOnClose, Probe, Widen, BeginSeal, EndSeal, ExpectUnmetGuests>;
+                 ResetOnClose, Probe, Widen, BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_local
@@ -186,10 +193,13 @@ struct Stragglers {
 struct Firewalls {
   std::map<VmId, std::chrono::seconds> timeouts;
 };
-// They may have lost their tables. The host's has no VM.
-struct FirewallsFlushed {
-  std::set<std::optional<VmId>> owners;
+// Its rules, links, routes or conntrack's table may no longer carry some connection.
+struct NetworkChanged {
+  static constexpr std::chrono::milliseconds kLongestDelay{200};
+
+  VmId vm;
 };
+struct HostsNetworkChanged {};
 
 // What the kernel says of one offer.
 struct Finding {
@@ -251,14 +261,19 @@ struct Ended {
   SessionId session;
   bool has_died;
 };
+struct Unanswered {
+  SessionId session;
+  uint64_t channel;
+  std::vector<uint64_t> cookies;  // of the sockets
+};
 struct ReadersSet {
   uint64_t channel;
   int side;
 };
 
-using Message =
-    std::variant<OrphansSealed, OlderNamespaces, Stragglers, Firewalls, FirewallsFlushed, Examined, Began,
-                 InGroup, Found, Resumed, Said, Unread, Taking, Ended, ReadersSet>;
+using Message = std::variant<OrphansSealed, OlderNamespaces, Stragglers, Firewalls, NetworkChanged,
+                             HostsNetworkChanged, Examined, Began, InGroup, Found, Resumed, Said, Unread,
+                             Taking, Ended, Unanswered, ReadersSet>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

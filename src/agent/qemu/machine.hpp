@@ -64,7 +64,6 @@ struct Machine {
   CheckLink check;
   VmId id{};
   std::chrono::seconds firewall_timeout{};  // serial::Firewall
-  Clock::time_point firewall_flushed;
   bool is_forgotten = false;
 
   // The rest are of its present stay, or of its last. A stay is one conversation with the VM's agent.

@@ -133,7 +133,7 @@ void RemoteLocal::send(to_local::ResetOnClose& message) {
 }
 
 void RemoteLocal::send(to_local::Probe& message) {
-  tell(serial::Probe{message.session, lend(std::move(message.slots), message.senders)});
+  tell(serial::Probe{message.session, lend(std::move(message.slots), message.senders), message.patience_ms});
 }
 
 void RemoteLocal::send(to_local::Widen& message) {
@@ -236,6 +236,11 @@ void RemoteLocal::check(const to_broker::Ended& message) {
 
 void RemoteLocal::check(const to_broker::ReadersSet& message) {
   if (sealing_.erase({message.channel, message.side}) > 0) handlers_.broker(message);
+}
+
+void RemoteLocal::check(const to_broker::Unanswered& message) const {
+  if (message.cookies.size() > channel::kSlots) base::fail("a channel has too many sockets");
+  handlers_.broker(message);
 }
 
 // The broker sends a VM no batch until the last has been answered.

@@ -12,7 +12,7 @@ namespace nearwire::agent::qemu {
 class RemoteLocal {
  public:
   using News = std::variant<serial::SliceFree, serial::Drained, serial::Counted, serial::Booted,
-                            serial::Firewall, serial::FirewallFlushed, serial::Consult, serial::Relay>;
+                            serial::Firewall, serial::Consult, serial::Relay>;
   enum class End {
     kClosed,    // by QEMU, as it ends
     kReplaced,  // the VM has started another agent
@@ -80,6 +80,8 @@ class RemoteLocal {
   void check(to_broker::Taking& message) const;
   void check(const to_broker::Ended& message);
   void check(const to_broker::ReadersSet& message);
+  void check(const to_broker::NetworkChanged& message) const { handlers_.broker(message); }
+  void check(const to_broker::Unanswered& message) const;
   template <typename Id>
   [[nodiscard]] Id own(Id chosen) const;
   void give_up(const std::string& reason, End how);

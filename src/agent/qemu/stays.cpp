@@ -62,11 +62,6 @@ void Stays::hear(const std::shared_ptr<Machine>& machine, const RemoteLocal::New
       totals_.add_tcp_by_cause(machine->name(), static_cast<size_t>(Cause::kUnseen), one.on_tcp);
     } else if constexpr (std::is_same_v<News, serial::Firewall>) {
       machine->firewall_timeout = std::chrono::seconds(one.timeout);
-    } else if constexpr (std::is_same_v<News, serial::FirewallFlushed>) {
-      // Each makes work for the VM's partners.
-      if (Clock::now() < machine->firewall_flushed + std::chrono::milliseconds(100)) return;
-      machine->firewall_flushed = Clock::now();
-      handlers_.broker(to_broker::FirewallsFlushed{{machine->id}});
     } else if constexpr (std::is_same_v<News, serial::Booted>) {
       handlers_.booted(machine, one.boot);
     } else if constexpr (std::is_same_v<News, serial::Consult>) {

@@ -40,6 +40,7 @@ enum class Cause : size_t {
   kManyPollers,
   kTooQuiet,
   kOtherKernel,
+  kBlocked,
 };
 
 struct CauseText {
@@ -79,6 +80,7 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kManyPollers, "many_pollers", "too many threads each poll several descriptors"},
     CauseText{Cause::kTooQuiet, "too_quiet", "used too rarely for rings to pay"},
     CauseText{Cause::kOtherKernel, "other_kernel", "one end is in a VM under QEMU, and the other is not"},
+    CauseText{Cause::kBlocked, "blocked", "blocked by the network"},
 };
 
 static_assert([] {
@@ -90,6 +92,12 @@ static_assert([] {
 
 inline const CauseText& text_of(Cause cause) {
   return kCauses.at(static_cast<size_t>(cause));
+}
+
+// Whether a connection with that cause lacks only traffic that the network carries.
+inline bool would_get_rings(Cause cause) {
+  return cause == Cause::kOnRings || cause == Cause::kLittleTraffic || cause == Cause::kPairing ||
+         cause == Cause::kTooQuiet || cause == Cause::kBlocked;
 }
 
 // A guest writes the reason, so it may be any number.
@@ -139,6 +147,8 @@ inline Cause cause_of(wire::Reason reason) {
       return Cause::kTooQuiet;
     case Reason::kOtherKernel:
       return Cause::kOtherKernel;
+    case Reason::kBlocked:
+      return Cause::kBlocked;
     default:
       return Cause::kUnknown;
   }

@@ -217,7 +217,9 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
     return {Cause::kNoBpf};
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
     return {Cause::kUnregistered};
-  return cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};
+  const Explanation why = cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};
+  return own->blocked.contains(connection.cookie) && would_get_rings(why.cause) ? Explanation{Cause::kBlocked}
+                                                                                : why;
 }
 
 Explanation Explainer::explain_tcp(const Vm& vm, const sockets::Traffic::Connection& connection) {

@@ -20,8 +20,11 @@ inline constexpr char kOwnName[] = "this VM";  // in its agent's log
 // The host's first message, which the VM returns with its own versions. What came before the answer was meant
 // for an earlier host.
 struct Hello {
+  // Raise it with any change to these messages.
+  static constexpr uint32_t kRevision = 1;
+
   uint64_t nonce;
-  uint32_t wire_version = wire::kVersion;
+  uint32_t wire_version = kRevision << 16 | wire::kVersion;
   uint32_t layout_version = channel::kLayoutVersion;
 
   bool operator==(const Hello&) const = default;
@@ -67,6 +70,7 @@ struct ResetOnClose {
 struct Probe {
   SessionId session;
   Slots slots;
+  uint32_t patience_ms;
 };
 struct Widen {
   SessionId session;
@@ -120,9 +124,6 @@ struct Listed {
 struct Firewall {
   uint32_t timeout;  // the seconds after which it forgets a silent connection, or 0
 };
-struct FirewallFlushed {
-  VmId vm;
-};
 // These two are the callbacks of fleet::Sweeper.
 struct Consult {
   Ticket ticket;
@@ -156,10 +157,10 @@ using ToVm =
                  fleet::RemoteNews, to_local::EndSeal, to_local::OpenDoor, to_local::ShutDoors,
                  to_local::Dismiss, to_local::Arrival, to_local::Examine, to_local::Tell, to_local::Notify,
                  to_local::HangUp, to_local::AnswerTaker, Restored>;
-using ToHost =
-    std::variant<Hello, SliceFree, Drained, Released, Counted, Booted, Synced, Firewall, FirewallFlushed,
-                 Listed, Consult, Relay, to_broker::Examined, to_broker::Began, to_broker::Said,
-                 to_broker::Unread, to_broker::Taking, to_broker::Ended, to_broker::ReadersSet>;
+using ToHost = std::variant<Hello, SliceFree, Drained, Released, Counted, Booted, Synced, Firewall,
+                            to_broker::NetworkChanged, Listed, Consult, Relay, to_broker::Examined,
+                            to_broker::Began, to_broker::Said, to_broker::Unread, to_broker::Taking,
+                            to_broker::Ended, to_broker::ReadersSet, to_broker::Unanswered>;
 
 template <typename Message, typename Variant>
 inline constexpr bool kIsAmong = false;

@@ -352,7 +352,8 @@ void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
   const uint32_t quiet_ms = std::max(settled_ms, 2 * kLongestJiffy) - kLongestJiffy;
   tcp_info info{};
   if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      info.tcpi_last_data_sent >= quiet_ms && !is_within_vm(socket.descriptor))
+      std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv) >= quiet_ms &&
+      !is_within_vm(socket.descriptor))
     send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 

@@ -45,6 +45,7 @@ enum class Reason : uint32_t {
   kUnseenCall,
 
   kOtherKernel,  // only one of its ends is in a VM with a kernel of its own
+  kBlocked,      // the network did not carry its probes
 };
 
 // One TCP socket of the process.

@@ -149,7 +149,7 @@ struct Attach {
   uint16_t slot;
   uint64_t channel;
   uint64_t token;
-  // For at least this long, the connection has been behind the same firewalls, and none has lost its table.
+  // For at least this long, the connection has been on the same network, and that has not changed.
   uint32_t settled_ms = 0;
   // If the socket was in the file from which its VM was last restored, that restore's number. Otherwise 0.
   uint32_t restore = 0;
@@ -198,9 +198,9 @@ struct Widen {
   uint32_t receive_buffer = 0;
 };
 
-// The sender has dialled the connection in this slot, and has sent nothing within Attach::settled_ms. It may
-// have come behind another firewall since, which would drop what the server sends until it has seen a packet
-// from this end. So the agent sends one now.
+// The sender has dialled the connection in this slot, and has not both sent and heard within
+// Attach::settled_ms. The network may have stopped carrying it since, or have a new firewall, which would
+// drop what the server sends until it has seen a packet from this end. So the agent sends one now.
 struct Probe {
   Type type = Type::kProbe;
   uint16_t side;

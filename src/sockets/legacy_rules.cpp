@@ -1,0 +1,111 @@
+#include "sockets/legacy_rules.hpp"
+
+// The kernel's headers give way to these.
+#include <fcntl.h>
+#include <net/if.h>
+#include <netinet/in.h>
+#include <unistd.h>
+//
+#include <linux/netfilter/ipset/ip_set.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter_ipv4/ip_tables.h>
+#include <linux/netfilter_ipv6/ip6_tables.h>
+
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/netns.hpp"
+
+namespace nearwire::sockets {
+namespace {
+
+void mix(size_t& digest, const void* bytes, size_t size) {
+  digest = digest * 31 + std::hash<std::string_view>()({static_cast<const char*>(bytes), size});
+}
+
+struct Ipv4 {
+  using Info = ipt_getinfo;
+  using Table = ipt_get_entries;
+  using Rule = ipt_entry;
+  static constexpr int kFamily = AF_INET;
+  static constexpr int kLevel = IPPROTO_IP;
+  static constexpr const char* kList = "/proc/thread-self/net/ip_tables_names";
+  static constexpr const char* kModule = "/proc/net/ip_tables_names";
+};
+struct Ipv6 {
+  using Info = ip6t_getinfo;
+  using Table = ip6t_get_entries;
+  using Rule = ip6t_entry;
+  static constexpr int kFamily = AF_INET6;
+  static constexpr int kLevel = IPPROTO_IPV6;
+  static constexpr const char* kList = "/proc/thread-self/net/ip6_tables_names";
+  static constexpr const char* kModule = "/proc/net/ip6_tables_names";
+};
+
+// Both versions number their options alike.
+template <typename Version>
+void mix_table(size_t& digest, int socket, const std::string& name) {
+  using Table = typename Version::Table;
+  typename Version::Info info{};
+  name.copy(info.name, sizeof info.name - 1);
+  socklen_t size = sizeof info;
+  base::check(getsockopt(socket, Version::kLevel, IPT_SO_GET_INFO, &info, &size), "cannot find {}", name);
+  size = sizeof(Table) + info.size;
+  std::vector<char> bytes(size);
+  auto* const table = reinterpret_cast<Table*>(bytes.data());
+  name.copy(table->name, sizeof table->name - 1);
+  table->size = info.size;
+  base::check(getsockopt(socket, Version::kLevel, IPT_SO_GET_ENTRIES, table, &size), "cannot read {}", name);
+  for (size_t offset = sizeof(Table); offset < bytes.size();) {
+    auto* const rule = reinterpret_cast<typename Version::Rule*>(&bytes[offset]);
+    rule->counters = {};
+    offset += rule->next_offset;
+  }
+  mix(digest, bytes.data(), bytes.size());
+}
+
+template <typename Version>
+void mix_tables(size_t& digest, int netns, base::Descriptor& list) {
+  if (!list && access(Version::kModule, F_OK) != 0) return;
+  if (!list) {
+    const base::NetnsVisit visit(netns);
+    list = base::Descriptor(base::check(open(Version::kList, O_RDONLY | O_CLOEXEC), "cannot list tables"));
+  }
+  std::array<char, 128> text{};
+  if (base::check(pread(list.get(), text.data(), text.size() - 1, 0), "cannot list tables") == 0) return;
+  const base::Descriptor socket = base::in_netns(netns, [] {
+    return base::Descriptor(
+        base::check(::socket(Version::kFamily, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  });
+  std::istringstream names(text.data());
+  for (std::string name; names >> name;) {
+    if (name != "nat") mix_table<Version>(digest, socket.get(), name);
+  }
+}
+
+void mix_sets(size_t& digest, Netlink& netlink) {
+  alignas(nlmsghdr) std::array<char, 64> buffer{};
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = NFNL_SUBSYS_IPSET << 8 | IPSET_CMD_LIST;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
+  mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg));
+  mnl_attr_put_u8(request, IPSET_ATTR_PROTOCOL, IPSET_PROTOCOL_MIN);
+  const int error = netlink.ask(request, request->nlmsg_len, [&](const nlmsghdr& part) {
+    mix(digest, mnl_nlmsg_get_payload(&part), mnl_nlmsg_get_payload_len(&part));
+  });
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list ipsets");
+}
+
+}  // namespace
+
+size_t LegacyRules::digest() {
+  size_t digest = 0;
+  mix_tables<Ipv4>(digest, netns_, table_lists_[0]);
+  mix_tables<Ipv6>(digest, netns_, table_lists_[1]);
+  if (!sets_ && access("/sys/module/ip_set", F_OK) == 0)
+    base::in_netns(netns_, [this] { sets_.emplace(NETLINK_NETFILTER); });
+  if (sets_) mix_sets(digest, *sets_);
+  return digest;
+}
+
+}  // namespace nearwire::sockets
