@@ -1,13 +1,13 @@
 #include "cli/forked_children.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <map>
 #include <sstream>
 
 #include "agent/processes/process.hpp"
 #include "agent/reports/causes.hpp"
+#include "agent/reports/limited_guests.hpp"
 
 namespace nearwire::cli {
 namespace {
@@ -26,19 +26,6 @@ bool has_only_forked(const agent::Process& process) {
   return fields >> flags && (flags & kForkedWithNoExec) != 0;
 }
 
-bool has_guest_without_mailbox(const agent::Process& process) {
-  const std::string maps = process.read("maps");
-  const auto has = [&](const char* name) { return maps.find(name) != std::string::npos; };
-  return (has("/libnearwire.so") || has("/nearwire-loader")) && !has(wire::kMailboxName);
-}
-
-// Then a guest takes no descriptor (guest/sys/descriptors.cpp), and so has no session.
-bool has_low_limit(const agent::Process& process) {
-  constexpr rlim_t kLeastLimit = 256;
-  rlimit limits{};
-  return prlimit(process.pid(), RLIMIT_NOFILE, nullptr, &limits) == 0 && limits.rlim_max < kLeastLimit;
-}
-
 void set_reason(json& connection, std::string_view prefix, bool is_limited) {
   const agent::CauseText& text = text_of(is_limited ? Cause::kDescriptors : Cause::kLittleTraffic);
   connection["reason_code"] = text.code;
@@ -50,7 +37,9 @@ void set_reason(json& connection, std::string_view prefix, bool is_limited) {
 }  // namespace
 
 bool may_be_of_forked_child(const json& connection) {
-  return connection.at("reason_code").get<std::string_view>() == text_of(Cause::kNotUnderNearwire).code;
+  const auto code = connection.at("reason_code").get<std::string_view>();
+  return code == text_of(Cause::kNotUnderNearwire).code ||
+         (code == text_of(Cause::kDescriptors).code && connection.at("pid") == 0);
 }
 
 void explain_forked_children(json& connections) {
@@ -67,7 +56,7 @@ void explain_forked_children(json& connections) {
   if (by_file.empty()) return;
   for (const agent::Numbered& entry : agent::all_processes()) {
     const agent::Process process(entry.number);
-    const bool is_limited = has_low_limit(process);
+    const bool is_limited = agent::has_low_limit(entry.number);
     if (!is_limited && !has_only_forked(process)) continue;
     std::vector<json*> held;
     process.each_descriptor([&](int, std::string_view file) {

@@ -23,6 +23,13 @@ void Explainer::refresh(const std::string& vm, Clock::duration oldest, bool is_w
   });
 }
 
+void Explainer::note_limited(const std::string& vm, const std::unordered_set<std::string>& files) {
+  std::erase_if(limited_files_, [&](const auto& entry) {
+    return entry.first == vm || !registry_.members().contains(entry.first);
+  });
+  if (!files.empty()) limited_files_[vm] = files;
+}
+
 Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
   using wire::Reason;
   constexpr std::chrono::milliseconds kGraceForEach{1};
@@ -163,6 +170,9 @@ Cause Explainer::cause_at(Vm& vm, const TcpTable::Socket& socket, bool used) {
   if (!socket.established) return used ? Cause::kUnseen : Cause::kClosing;
   if (socket.inode == 0) return Cause::kNotAccepted;
   if (!used) return Cause::kUnused;
+  if (const auto limited = limited_files_.find(vm.spec.name);
+      limited != limited_files_.end() && limited->second.contains(fmt::format("socket:[{}]", socket.inode)))
+    return Cause::kDescriptors;
   if (second_looks_left_ > 0 && is_held_by_idle_guest(vm, socket.inode)) return Cause::kLittleTraffic;
   if (second_looks_left_ == 0 || local_.site(vm.id).sessions.empty()) return Cause::kNotUnderNearwire;
   if (const auto cause = cause_in_guest(vm, socket.inode)) return *cause;

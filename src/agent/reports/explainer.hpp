@@ -53,6 +53,9 @@ class Explainer {
   // For an operator who `is_waiting`, a socket that no guest reports gets a second look.
   void refresh(const std::string& vm, Clock::duration oldest, bool is_waiting);
 
+  // What LimitedGuests has found in the VM.
+  void note_limited(const std::string& vm, const std::unordered_set<std::string>& files);
+
   // `vm` describes the connection's VM, which may have left.
   Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
   // The same for an operator. `leased` is from `leased_sockets`.
@@ -91,7 +94,8 @@ class Explainer {
   const Parties& parties_;
   const Local& local_;
   std::optional<std::multimap<sockets::Address, Vm*>> owners_;
-  std::map<std::string, Accounts> accounts_;  // by VM
+  std::map<std::string, Accounts> accounts_;                              // by VM
+  std::map<std::string, std::unordered_set<std::string>> limited_files_;  // likewise
   // For reading all of a VM's descriptors, which only a few sockets need.
   Allowance searches_{std::chrono::milliseconds(100), 100};
   Clock::time_point refreshed_;

@@ -74,8 +74,8 @@ void TrafficMeter::match_registry() {
       continue;
     }
     try {
-      const auto gauge = std::make_shared<Gauge>(
-          Gauge{vm.spec, vm.netns_cookie, sockets::TrafficReader(vm.netns->descriptor.get())});
+      const auto gauge = std::make_shared<Gauge>(Gauge{vm.spec, vm.netns_cookie, vm.netns->inode,
+                                                       sockets::TrafficReader(vm.netns->descriptor.get())});
       gauges_.emplace(name, gauge);
       const Progress* earlier = is_first_match ? find_progress(totals_, vm.netns_cookie) : nullptr;
       if (earlier != nullptr) gauge->reader.resume(earlier->counts);
@@ -145,8 +145,8 @@ bool TrafficMeter::list_departed(const Vm& vm, Listener listener) {
   std::erase_if(departed_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Gauge> gauge = departed_[vm.id].lock();
   if (!gauge) {
-    departed_[vm.id] = gauge = std::make_shared<Gauge>(
-        Gauge{vm.spec, vm.netns_cookie, sockets::TrafficReader(vm.netns->descriptor.get()), true});
+    departed_[vm.id] = gauge = std::make_shared<Gauge>(Gauge{
+        vm.spec, vm.netns_cookie, vm.netns->inode, sockets::TrafficReader(vm.netns->descriptor.get()), true});
   }
   if (gauge->listeners.size() >= kMostListeners) return false;
   request(gauge, Scope::kAll, std::move(listener));
@@ -182,9 +182,11 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
   gauge->read_at = Clock::now();
   const Scope scope = *gauge->wanted;
   gauge->wanted.reset();
-  const auto read = [gauge, scope] {
+  const Clock::duration oldest = gauge->listeners.empty() ? kPeriod : kFreshEnough;
+  const auto read = [gauge, scope, oldest, limited = limited_guests_] {
     const auto began = cpu_time();
     sockets::Traffic traffic = gauge->reader.read(scope);
+    if (!traffic.connections.empty()) gauge->limited_files = limited->files_in(gauge->netns, oldest);
     gauge->cost = cpu_time() - began;
     return traffic;
   };
@@ -213,6 +215,7 @@ void TrafficMeter::take_step() {
   if (tally->explained == 0) {
     const bool is_awaited = !tally->listeners.empty();
     explainer_.refresh(tally->gauge->vm.name, is_awaited ? kFreshEnough : kPeriod, is_awaited);
+    explainer_.note_limited(tally->gauge->vm.name, tally->gauge->limited_files);
     if (const Vm* vm = tally->lists ? if_here(*tally->gauge) : nullptr)
       tally->leased = explainer_.leased_sockets(*vm);
   }

@@ -6,6 +6,7 @@
 
 #include "agent/common/errands.hpp"
 #include "agent/reports/explainer.hpp"
+#include "agent/reports/limited_guests.hpp"
 
 namespace nearwire::agent {
 
@@ -40,6 +41,7 @@ class TrafficMeter {
   struct Gauge {
     control::VmSpec vm;
     uint64_t netns_cookie;
+    ino_t netns;
     sockets::TrafficReader reader;
     bool only_lists = false;  // the VM has departed, and another host may be counting its bytes
     bool busy = false;
@@ -49,6 +51,7 @@ class TrafficMeter {
     std::optional<sockets::TrafficReader::Scope> wanted{};  // of the next reading
     std::vector<Listener> listeners{};                      // likewise
     Sent sent{};
+    std::unordered_set<std::string> limited_files{};  // from the last reading
   };
 
   // A reading on its way into the totals.
@@ -86,6 +89,7 @@ class TrafficMeter {
   RunningTotals& totals_;
   sockets::TrafficReader::Scope unasked_;  // of the readings that no command has asked for
   Explainer explainer_;
+  std::shared_ptr<LimitedGuests> limited_guests_ = std::make_shared<LimitedGuests>();
   Errands errands_;
   std::shared_ptr<Turns> turns_;  // readings are explained in short steps, one after another
   std::deque<std::shared_ptr<Tally>> unexplained_;

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a program's hard limit on open files is under 256, `status` and the metrics give the reason `not_under_nearwire`, and only `ss` gives `descriptors`.
-# Harm: operations
-# Rank: 70
+# Status: fixed
+# Ringless: A program with so low a limit stays on TCP.
 """A client runs under Nearwire with `ulimit -n 200`, and so stays on TCP. The agent, from which `status` has its reasons,
 must name that cause.
 
@@ -25,7 +23,10 @@ def case(rig):
         host.wait_for_rings()
     [listed] = host.call("connections", name="web")
     print(listed)
-    return listed.get("reason_code") != "not_under_nearwire"
+    if CONTROL:
+        return listed["reason_code"] == ""
+    host.status(), ask.is_talking()
+    return listed["reason_code"] == "descriptors" and host.status()["tcp_reasons"].get("descriptors", 0) > 0
 
 
 main(case)
