@@ -80,6 +80,9 @@ So an idle connection still reads `blocked` after its rule has gone, until it is
 ## What we got wrong
 
 - Each new link gets link-local routes of IPv6 a second or two late. Those drew a second round of probes, which `hosts_flushed_firewall_drops_the_answer` caught. They are now ignored.
+- A paused VM's link is down, so its channels were sealed with requests unread. A writer can [put a byte in flight](bugs/keepalive_ends_request_to_paused_peer.md) only
+  before that, so its keepalive ended the connection, and its `TCP_USER_TIMEOUT` never did. Two old tests showed it. Where bytes are unread, only the blocked rings
+  are now sealed at first, their writers are told, and the channel follows 700 ms later.
 - A blocked connection that offered again read `peer: blocked by the network` now and then, although neither end is to blame.
 - We hoped that this would cure [the unseen firewall that forgets](bugs/unseen_firewall_forgets_connection_on_rings.md). It gives no event, and each connection has an entry of its own there,
   so no probe can stand for another.

@@ -152,6 +152,7 @@ void HeldChannel::settle_adopted_slots(int side) {
 }
 
 void HeldChannel::note_unread(uint32_t slot, int side) {
+  if (awaits_resends_) return;  // the writer would leave its slot, and the seal is about to see to this
   std::vector<uint32_t> slots = slot == wire::Unread::kEverySlot ? live_slots() : std::vector{slot};
   // A repeated message adds no errand.
   std::erase_if(slots, [&](uint32_t each) {
@@ -259,12 +260,29 @@ void HeldChannel::report_stalls() {
     for (const channel::Slot& slot : slots) progress += slot.ring[reader].consumed.load();
     if (std::exchange(progress_[reader], progress) != progress || std::ranges::none_of(slots, is_behind))
       continue;
-    commons_.local(to_local::Notify{ends_[writer].party->session, wire::Mailbox::kStalls, true});
-    // One thread acts for all.
-    for (channel::Slot& slot : slots) {
-      if (stir_sleepers(slot.ring[writer].sleeping)) break;
-    }
+    tell_of_stall(writer, wire::Mailbox::kStalls);
   }
+}
+
+void HeldChannel::tell_of_stall(int writer, uint32_t notices) {
+  commons_.local(to_local::Notify{ends_[writer].party->session, notices, true});
+  // One thread acts for all.
+  for (channel::Slot& slot : std::span(memory().slots, leases_.size())) {
+    if (stir_sleepers(slot.ring[writer].sleeping)) break;
+  }
+}
+
+bool HeldChannel::cut_off(const std::vector<uint32_t>& slots) {
+  std::array<bool, 2> has_unread{};  // by reader
+  for (const uint32_t slot : slots) {
+    for (const int side : {0, 1}) has_unread[side] |= channel::seal(memory().slots[slot].ring[side]) != 0;
+  }
+  for (const int reader : {0, 1}) {
+    if (!has_unread[reader]) continue;
+    awaits_resends_ = true;
+    tell_of_stall(1 - reader, wire::Mailbox::kStalls | wire::Mailbox::kBlocked);
+  }
+  return awaits_resends_;
 }
 
 uint32_t HeldChannel::tick_unused() {

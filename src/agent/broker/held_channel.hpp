@@ -81,6 +81,10 @@ class HeldChannel {
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
 
+  // Seals the rings of connections that the network does not carry. True if the channel's own seal should
+  // wait, since writers have been told to put a byte of what is unread in flight
+  // (guest/socket/keepalive.hpp).
+  bool cut_off(const std::vector<uint32_t>& slots);
   // Tells a side with keepalive if the other has unread bytes, and has read none since the last call.
   void report_stalls();
   // Counts the calls in a row at which the channel has carried no connection.
@@ -107,6 +111,7 @@ class HeldChannel {
   // Makes the sockets of `side` reset on close, in those of the slots whose sealed rings have unread bytes.
   void see_to_unread(int side, const std::vector<uint32_t>& slots);
   [[nodiscard]] bool has_room_for_errand() const;
+  void tell_of_stall(int writer, uint32_t notices);
   void settle_adopted_slots(int side);
 
   Commons& commons_;
@@ -122,6 +127,7 @@ class HeldChannel {
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out
   size_t unreaped_ = 0;        // connections admitted since slots were last freed
   uint32_t unused_ticks_ = 0;
+  bool awaits_resends_ = false;
   std::array<uint32_t, 2> progress_{};  // by side: the sum of its positions in the rings that it reads
 };
 

@@ -29,6 +29,9 @@ constexpr Clock::duration kLongestUnsettled = 1500ms;
 // A process can hold up the probes of its sockets for ever.
 constexpr Clock::duration kLongestErrand = 10s;
 
+// See HeldChannel::cut_off. A guest waits a second for the agent to see to its unread bytes.
+constexpr Clock::duration kForResends = 700ms;
+
 constexpr Clock::duration kShortestInterval = 1s;
 constexpr Clock::duration kBetweenQuestions = 5s;
 
@@ -291,19 +294,25 @@ void Probing::hear(const to_broker::Unanswered& message, HeldChannel& channel) {
 // The seal ends the channel's other errands before their verdicts, so their connections count as silent too.
 // The rest take new slots at once.
 void Probing::block(HeldChannel& channel, const std::function<bool(const Connection&)>& is_silent) {
-  const State& state = states_.at(channel.id());
-  size_t count = 0;
+  State& state = states_.at(channel.id());
+  std::vector<uint32_t> slots;
   for (const Connection& each : connections_of(channel)) {
     const auto awaits_verdict = [&](const Errand& errand) {
       return !errand.handle.expired() && std::ranges::binary_search(errand.slots, each.slot);
     };
     if (!is_silent(each) && std::ranges::none_of(state.errands, awaits_verdict)) continue;
     for (const int side : {0, 1}) channel.vm(side).blocked.add(channel.leases()[each.slot].ends[side].cookie);
-    ++count;
+    slots.push_back(each.slot);
   }
-  log::info("connections_blocked",
-            {{"vm", channel.vm(0).spec.name}, {"peer", channel.vm(1).spec.name}, {"connections", count}});
-  drop_(channel);
+  log::info(
+      "connections_blocked",
+      {{"vm", channel.vm(0).spec.name}, {"peer", channel.vm(1).spec.name}, {"connections", slots.size()}});
+  if (!channel.cut_off(slots)) return drop_(channel);
+  if (state.seal) return;
+  state.seal = std::make_unique<asio::steady_timer>(commons_.loop, kForResends);
+  state.seal->async_wait([this, id = channel.id()](std::error_code cancelled) {
+    if (!cancelled && channels_.contains(id)) drop_(*channels_.at(id));
+  });
 }
 
 }  // namespace nearwire::agent

@@ -103,6 +103,7 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kHungUp) && begin_session()) {
     for (Socket& socket : sockets) ask_to_widen(socket), ask_again_for_guard(socket);
   }
+  if (has(Mailbox::kBlocked)) resend_to_blocked_peers();
   if (has(Mailbox::kStalls)) resend_to_silent_peers();
   review_spell();
   deliver_news();

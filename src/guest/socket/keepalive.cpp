@@ -11,6 +11,11 @@ namespace nearwire::guest {
 namespace {
 
 // A peer that has answered since the last write would have acknowledged it, and then TCP probes too.
+bool is_written_since_answer(const Socket& socket, const tcp_info& info) {
+  const int64_t written_at = std::max(socket.written_at, rough_time_of(stamp_of(socket.out.ring.ring())));
+  return time_since(to_ticks(written_at)) < info.tcpi_last_ack_recv * kMillisecond;
+}
+
 bool would_be_in_flight(const Socket& socket) {
   const channel::Ring& ring = socket.out.ring.ring();
   tcp_info info{};
@@ -20,8 +25,16 @@ bool would_be_in_flight(const Socket& socket) {
       !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
     return false;
   if (needs_kernels_timer(socket)) return true;
-  const int64_t written_at = std::max(socket.written_at, rough_time_of(stamp_of(ring)));
-  return info.tcpi_probes != 0 && time_since(to_ticks(written_at)) < info.tcpi_last_ack_recv * kMillisecond;
+  return info.tcpi_probes != 0 && is_written_since_answer(socket, info);
+}
+
+bool would_be_in_flight_to_blocked_peer(const Socket& socket) {
+  const channel::Ring& ring = socket.out.ring.ring();
+  tcp_info info{};
+  return slot_is_spent(socket) && has_unread(ring) &&
+         __atomic_load_n(&socket.in.tcp.calls, __ATOMIC_RELAXED) == 0 &&
+         get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         (has_user_timeout(socket) || is_written_since_answer(socket, info));
 }
 
 // A reader that has yet to run looks like a paused one, and a resend makes it copy its bytes. So new bytes
@@ -42,7 +55,7 @@ bool would_be_probed_in_vain(const Socket& socket) {
 }
 
 void put_byte_in_flight(Socket& socket) {
-  begin_draining(socket);
+  if (socket.is(State::kRing)) begin_draining(socket);
   resend_last_byte(socket);
   settle(socket);
 }
@@ -66,6 +79,14 @@ bool needs_kernels_timer(const Socket& socket) {
 void resend_to_silent_peers() {
   for (Socket& socket : sockets) {
     if (socket.is(State::kRing) && would_be_in_flight(socket)) put_byte_in_flight(socket);
+  }
+}
+
+void resend_to_blocked_peers() {
+  for (Socket& socket : sockets) {
+    if ((socket.is(State::kRing) || socket.is(State::kDraining)) &&
+        would_be_in_flight_to_blocked_peer(socket))
+      put_byte_in_flight(socket);
   }
 }
 

@@ -26,6 +26,8 @@ inline bool is_told_of_stall() {
 
 // For Mailbox::kStalls, with process_lock.
 void resend_to_silent_peers();
+// For Mailbox::kBlocked, likewise. Once the channel is sealed it is too late, whatever options are set then.
+void resend_to_blocked_peers();
 // With process_lock too. The socket is about to leave its slot, after which it could resend nothing.
 void resend_before_new_holder(Socket& socket);
 
