@@ -1,5 +1,6 @@
 """`nearwire bench`. These check what it reports, never how fast anything is."""
 
+import functools
 import json
 import re
 import shlex
@@ -8,9 +9,14 @@ import statistics
 import subprocess
 from pathlib import Path
 
+import bench_helpers
 import pytest
-from bench_helpers import BRIEF, SMALL, rows, run
+from bench_helpers import BRIEF, SMALL
 from harness import BUILD
+
+# These runs are too short for a cold start to reach rings.
+rows = functools.partial(bench_helpers.rows, "--cold=false")
+run = functools.partial(bench_helpers.run, "--cold=false")
 
 
 def test_full_size_larkspur_has_no_wrong_reply_while_vms_migrate():
@@ -190,3 +196,16 @@ def test_a_cold_start_is_measured_beside_the_steady_state():
     (row,) = rows("load", *SMALL, *BRIEF, *options)
     assert row["nearwire"]["cold_requests_per_cpu_second"] > 0 < row["nearwire"]["requests_per_cpu_second"]
     assert row["nearwire"]["most_pairings_per_second"] > 0
+
+
+def test_a_start_is_cold_by_default_and_each_tail_has_its_stolen_time():
+    options = ["--vms", 4, "--connections", 60, "--paths", "tcp", "--tcp-peak", 2000, "--load", 40]
+    (row,) = bench_helpers.rows("load", *BRIEF, *options)
+    assert row["tcp"]["cold_p99_us"] > 0 <= row["tcp"]["cold_stolen_cores"]
+    (row,) = rows("sweep", "--only", "read block size=1 ", *BRIEF, "--paths", "sockmap")
+    assert row["sockmap"]["p99_us"] > 0 <= row["sockmap"]["stolen_cores"]
+
+
+def test_a_path_that_a_case_cannot_take_is_named():
+    done = run("restarts", "--paths", "sockmap")
+    assert "Larkspur cannot run on sockmap" in done.stderr

@@ -16,6 +16,12 @@ def test_a_dense_host_keeps_replacing_services_and_connections():
     assert peak["nearwire"]["requests_per_second"] > 0
 
 
+def test_a_dense_host_is_compared_with_sockmap():
+    (row,) = rows("dense", *SMALL, *BRIEF, *WARM, "--load", 40, "--lifetime", 1, "--replacements", 2000)
+    assert list(row) == ["tcp", "sockmap", "nearwire"]
+    assert row["sockmap"]["requests_per_second"] > 0
+
+
 def test_a_wrong_message_that_only_a_service_sees_fails_the_run():
     send = f"exec 3<>/dev/tcp/10.1.0.10/7400; echo {'x' * 64} >&3; cat <&3"
     observe = f"{NEARWIRE} lab exec --plain vm0 -- bash -c '{send}' || true"

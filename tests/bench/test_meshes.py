@@ -12,6 +12,7 @@ from harness import BUILD
 
 PARTS = BUILD / "lib/nearwire"
 LIGHT = ["--tcp-peak", 500, "--load", 40, "--turns", 0, "--warmup", 0, "--warmup-requests", 200, *BRIEF]
+LIGHT += ["--cold=false"]
 BODY = bytes(64)  # asks a service for one call
 
 

@@ -10,9 +10,7 @@ namespace {
 constexpr double kSeconds = 3;
 constexpr lab::Vm kBehind{2};  // a proxy
 
-Case against_tcp(Subject subject, const Settings& settings) {
-  subject.paths = {"tcp", "nearwire"};
-  subject.more_paths = {"sockmap"};
+Case against_tcp(const Subject& subject, const Settings& settings) {
   return peak_case(subject, briefly(settings, kSeconds));
 }
 
@@ -160,7 +158,9 @@ Cases eager(const Settings& settings) {
     servers.push_back(relay_by_haproxy(rig, kServerVm, kBehind, "tcp", {"env", "NEARWIRE_EAGER=1"}));
     return asking(rig, seed, std::move(servers), web_options() + Words{"--lifetime=20"});
   };
-  return {against_tcp({"A proxy with NEARWIRE_EAGER=1", {.vms = 3}, start, kWebConcurrency}, settings)};
+  Case made = against_tcp({"A proxy with NEARWIRE_EAGER=1", {.vms = 3}, start, kWebConcurrency}, settings);
+  made.splices = true;
+  return {made};
 }
 
 }  // namespace

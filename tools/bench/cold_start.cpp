@@ -7,8 +7,8 @@
 namespace nearwire::bench {
 namespace {
 
-constexpr Seconds kBeforeWindow{2};
 constexpr Seconds kWindow{1};
+constexpr Seconds kBeforeWindow = kShortestColdStart - kWindow;
 constexpr Seconds kBetweenLooks{0.5};
 
 struct Look {
@@ -46,13 +46,14 @@ Figures watch_rings(const Rig& rig, Clock::time_point start, Seconds time) {
 
 Figures watch_cold_start(const Rig& rig, Workload& workload, Seconds time, bool cgroup_only) {
   const auto start = Clock::now();
-  time = std::max(time, kBeforeWindow + kWindow);
+  time = std::max(time, kShortestColdStart);
   auto rings = std::async(std::launch::async, [&] { return watch_rings(rig, start, time); });
   pause_for(kBeforeWindow);
   const Figures window = workload.measure_without_agents([] { pause_for(kWindow); });
   Figures figures{{"cold_requests_per_cpu_second",
                    window.at(cgroup_only ? "requests_per_cgroup_second" : "requests_per_cpu_second")},
-                  {"cold_p99_us", window.at("p99_us")}};
+                  {"cold_p99_us", window.at("p99_us")},
+                  {"cold_stolen_cores", window.at("stolen_cores")}};
   if (window.contains("agent_cores")) figures["cold_agent_cores"] = window["agent_cores"];
   figures.update(rings.get());
   pause_for(time - (Clock::now() - start));

@@ -122,12 +122,14 @@ Figures watch_fault(Trial& trial, const Fault& fault, const larkspur::Shape& sha
   const double usual_p99 = usual.at("p99_us");
   Scene scene{trial.rig, shape, trial.window()};
   double worst_p99 = 0;
+  double stolen_then = 0;
   double lowest_rate = INFINITY;
   double retries = 0;
   double failures = 0;
   const auto slice_is_usual = [&] {
     const Figures slice =
         trial.workload.measure_without_agents([&] { pause_for(trial.window() / kSlicesInWindow); });
+    if (slice.value("p99_us", 0.0) > worst_p99) stolen_then = slice.at("stolen_cores");
     worst_p99 = std::max(worst_p99, slice.value("p99_us", 0.0));
     lowest_rate = std::min(lowest_rate, trial.rate_of(slice));
     retries += slice.value("retries", 0.0);
@@ -143,7 +145,9 @@ Figures watch_fault(Trial& trial, const Fault& fault, const larkspur::Shape& sha
   int slices = 0;
   while (slices < kMostSlicesToRecover && !slice_is_usual()) ++slices;
   Figures figures{{"usual_p99_us", usual_p99},
+                  {"usual_stolen_cores", usual.at("stolen_cores")},
                   {"worst_seconds_p99_us", worst_p99},
+                  {"worst_seconds_stolen_cores", stolen_then},
                   {"worst_over_usual", worst_p99 / usual_p99},
                   {"lowest_rate_over_tcp_peak", lowest_rate / trial.round.tcp.peak_rate},
                   {"retries", retries},

@@ -107,7 +107,6 @@ Figures Meter::figures(const larkspur::Report& report) const {
   figures["cores"] = cpu / seconds;
   figures["cgroup_cores"] = cgroup / seconds;
   figures["busy_cores"] = busy / seconds;
-  figures["stolen_cores"] = stolen.count() / seconds;
   if (requests > 0)
     figures["switches_per_request"] = (end_.kernel.switches - start_.kernel.switches) / requests;
   if (report.latency.count() > 0) {
@@ -115,6 +114,8 @@ Figures Meter::figures(const larkspur::Report& report) const {
     figures["p99_us"] = report.latency.microseconds_at(0.99);
     figures["p99.9_us"] = report.latency.microseconds_at(0.999);
   }
+  // Time that the machine's own host has withheld lengthens the tail on any path.
+  figures["stolen_cores"] = stolen.count() / seconds;
   if (rig_.uses(Carrier::kNearwire)) figures["agent_cores"] = (end_.agents - start_.agents).count() / seconds;
   if (carried_) {
     const nlohmann::json status = status_of(rig_);

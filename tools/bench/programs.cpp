@@ -105,9 +105,7 @@ Subject echo_subject(std::string name, const Echo& echo) {
   return {std::move(name),
           {.vms = 2 * echo.vms},
           [=](const Rig& rig, uint64_t seed) { return start_echo(rig, seed, echo); },
-          echo.clients * echo.threads * echo.in_flight,
-          {"tcp", "nearwire"},
-          {"sockmap"}};
+          echo.clients * echo.threads * echo.in_flight};
 }
 
 Server serve_redis(const Rig& rig, lab::Vm vm) {

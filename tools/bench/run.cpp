@@ -53,12 +53,21 @@ Cases choose_cases(const Settings& settings) {
   Cases cases = scenario->cases(settings);
   for (Case& each : cases) {
     each.rig.mtu = settings.mtu;
-    each.rig.cold |= settings.cold;
+    each.rig.cold |= settings.cold.value_or(true);
+    if (each.rig.hosts == 1 && !each.rig.spare_host && has(each.paths, "tcp") && !each.splices)
+      each.paths.emplace_back("sockmap");
     each.rig.cores = settings.cores.value_or(each.rig.cores);
   }
-  std::erase_if(cases, [&](const Case& each) {
-    return choose_paths(each, settings).empty() || each.name.find(settings.only) == std::string::npos;
-  });
+  std::erase_if(cases, [&](const Case& each) { return each.name.find(settings.only) == std::string::npos; });
+  for (const Case& each : cases) {
+    if (settings.paths.empty() && each.splices)
+      fmt::print(stderr, "nearwire: {} cannot run on sockmap, since it splices\n", each.name);
+    for (const std::string& name : settings.paths) {
+      if (!has(each.paths + each.more_paths, name))
+        fmt::print(stderr, "nearwire: {} cannot run on {}\n", each.name, name);
+    }
+  }
+  std::erase_if(cases, [&](const Case& each) { return choose_paths(each, settings).empty(); });
   if (cases.empty()) base::fail("--paths and --only leave nothing of '{}' to run", settings.scenario);
   return cases;
 }

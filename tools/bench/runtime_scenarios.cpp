@@ -115,7 +115,7 @@ Case mesh_case(const Runtime& runtime, const Settings& settings, double quota) {
       .start = [=](const Rig& rig, uint64_t seed) { return start_mesh(rig, seed, runtime, quota); },
       .concurrency = kConcurrency,
       .paths = {"tcp", "tcp-homes", "nearwire"},
-      .more_paths = {"sockmap", "nearwire-homes"},
+      .more_paths = {"nearwire-homes"},
       .fixed_homes = true};
   return relative_case(subject, settings, {}, [=](Trial& trial) {
     const auto throttled = [&] {

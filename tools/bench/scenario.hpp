@@ -22,7 +22,7 @@ struct Settings {
   int turns = 0;
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
-  bool cold = false;
+  std::optional<bool> cold;  // unset: cold too, but a short warm-up is not lengthened to measure its start
   double warmup = 3;
   uint64_t warmup_requests = 1;
   double settle = 1;
@@ -68,12 +68,13 @@ using Rows = std::vector<std::pair<std::string, Figures>>;
 struct Case {
   std::string name;
   RigShape rig;
-  Words paths;  // those that it runs on by default
+  Words paths;  // those that it runs on by default. On one host, sockmap goes wherever TCP does
   // Runs on the rig's current path.
   std::function<Rows(const Rig& rig, const Round& round)> trial;
   Words more_paths{};  // those that --paths may ask for besides
   // If set, runs on TCP at the start of each round. `homes` says whether any path needs bounds for its homes.
   std::function<Yardstick(const Rig& rig, uint64_t seed, bool homes)> yardstick{};
+  bool splices = false;  // from a socket, which never gets the bytes that sockmap has redirected
 };
 using Cases = std::vector<Case>;
 

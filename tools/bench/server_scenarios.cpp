@@ -54,7 +54,7 @@ Case stock_case(const StockClient& client, const Settings& settings) {
     report.requests = std::stoull(found[1]);
     return Rows{{"", meter.figures(report)}};
   };
-  return {client.name, {}, {"tcp", "sockmap", "nearwire"}, trial};
+  return {client.name, {}, {"tcp", "nearwire"}, trial};
 }
 
 Cases redis(const Settings& settings) {

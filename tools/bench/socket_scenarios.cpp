@@ -30,7 +30,7 @@ Cases ping_pong(const Settings& given) {
   Cases cases;
   for (const char* wait : {"block", "poll", "epoll"}) {
     const std::string name = fmt::format("64 B ping-pong by {}", wait);
-    cases.push_back(with(echo_case(name, {.wait = wait}, settings), {"sockmap", "bare"}));
+    cases.push_back(with(echo_case(name, {.wait = wait}, settings), {"bare"}));
   }
   cases.push_back(scarce_ping_pong("beside a CPU hog on each core", settings,
                                    [](const Rig& rig) { return BatchJobs(rig); }));
@@ -62,8 +62,7 @@ Case iperf_case(std::string name, const Words& options, Seconds window,
     figures["gb_per_cpu_second"] = figures["gb_per_second"].get<double>() / figures["cores"].get<double>();
     return Rows{{"", figures}};
   };
-  if (proxy_options) return {std::move(name), {.vms = 3}, {"tcp", "nearwire"}, trial};
-  return {std::move(name), {}, {"tcp", "nearwire", "sockmap"}, trial};
+  return {std::move(name), proxy_options ? RigShape{.vms = 3} : RigShape{}, {"tcp", "nearwire"}, trial};
 }
 
 // iperf3 does not look at what it receives, so a checked stream stands beside each of its runs.
@@ -72,10 +71,11 @@ Cases stream(const Settings& given) {
   const Seconds window(*settings.seconds);
   Echo one_way{.wait = "block", .size = 4 << 20, .reply_size = 1};
   Cases cases{iperf_case("iperf3", {}, window), iperf_case("iperf3 with sendfile", {"--zerocopy"}, window),
-              with(echo_case("checked stream", one_way, settings), {"sockmap", "bare"})};
+              with(echo_case("checked stream", one_way, settings), {"bare"})};
   one_way.io = "sendfile";
-  cases.push_back(with(echo_case("checked stream with sendfile", one_way, settings), {"sockmap"}));
+  cases.push_back(echo_case("checked stream with sendfile", one_way, settings));
   cases.push_back(iperf_case("through HAProxy, splicing", {}, window, Words{}));
+  cases.back().splices = true;
   cases.push_back(iperf_case("through HAProxy, copying", {}, window, Words{"-dS"}));
   return cases;
 }
@@ -85,8 +85,8 @@ Case sweep_case(std::string name, const Echo& echo, const Settings& settings) {
   return plain_case(echo_subject(std::move(name), echo), settings, [](Trial& trial) {
     const Figures figures = trial.measure();
     Figures few;
-    for (const char* key :
-         {"requests_per_cpu_second", "requests_per_second", "p99_us", "agent_cores", "ring_percent"}) {
+    for (const char* key : {"requests_per_cpu_second", "requests_per_second", "p99_us", "stolen_cores",
+                            "agent_cores", "ring_percent"}) {
       if (figures.contains(key)) few[key] = figures[key];
     }
     return Rows{{"", few}};
@@ -99,6 +99,7 @@ Cases sweep(const Settings& settings) {
     const std::string name = fmt::format("{} {} size={} threads={} connections={}", echo.io, echo.wait,
                                          echo.size, echo.threads, echo.connections);
     cases.push_back(sweep_case(name, echo, briefly(settings, 0.4)));
+    cases.back().splices = echo.io == std::string_view("splice");
   };
   for (const char* io : {"read", "readv", "recvmsg", "sendfile", "splice"}) {
     for (const size_t size : {1, 1 << 10, 64 << 10, 4 << 20}) add({.io = io, .wait = "block", .size = size});

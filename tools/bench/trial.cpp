@@ -32,13 +32,13 @@ Trial::Trial(const Rig& on, const Settings& settings, const Subject& subject, co
       concurrency_(subject.concurrency),
       fixed_homes_(subject.fixed_homes) {
   const bool open_loop_follows = round.tcp.peak_rate > 0 || settings.rate > 0;
-  if (!settings.cold || !open_loop_follows) warm_up({.concurrency = concurrency_});
+  if (!settings.cold.value_or(true) || !open_loop_follows) warm_up({.concurrency = concurrency_});
 }
 
 void Trial::warm_up(const larkspur::Load& load) {
   warm_ = true;
   workload.set_load(load);
-  if (settings_.cold) {
+  if (settings_.cold.value_or(Seconds(settings_.warmup) >= kShortestColdStart)) {
     cold = watch_cold_start(rig, workload, Seconds(settings_.warmup), settings_.turns > 0);
   } else {
     pause_for(Seconds(settings_.warmup));

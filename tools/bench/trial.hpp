@@ -1,5 +1,5 @@
 // Taking a workload through a trial: a warm-up, then loads that are set by what plain TCP can do. The warm-up
-// is at its peak or, in a cold start, at the first of those loads.
+// is at the first of those loads or, with --cold=false, at its peak.
 #pragma once
 
 #include "bench/scenario.hpp"
@@ -13,7 +13,7 @@ struct Subject {
   RigShape rig;
   std::function<Workload(const Rig& rig, uint64_t seed)> start;
   size_t concurrency;  // requests in flight on each host at its peak
-  Words paths{"tcp", "sockmap", "nearwire"};
+  Words paths{"tcp", "nearwire"};
   Words more_paths{};
   // Whether the paths with homes place it as Nearwire would, on a set share of the cores, with no search.
   bool fixed_homes = false;

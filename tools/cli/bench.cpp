@@ -13,6 +13,7 @@ namespace {
 struct Arguments {
   bench::Settings settings;
   bool quick = false;
+  bool cold = false;  // CLI11 would take an optional for a counter, and set it to false
   bool json = false;
 };
 
@@ -103,6 +104,7 @@ void take_scenarios_defaults(CLI::App& command, const std::string& name) {
 
 void run(CLI::App& command, Arguments& given) {
   take_scenarios_defaults(command, given.settings.scenario);
+  if (given.cold || command.count("--cold") > 0) given.settings.cold = given.cold;
   if (given.quick) hurry(command, given.settings);
   const auto results = bench::run(given.settings, [&](const auto& row) {
     (given.json ? std::cerr : std::cout) << row_text(row) << std::endl;
@@ -147,10 +149,10 @@ const Command command([](CLI::App& nearwire) {
                    "$BENCH_PATH names the path");
   bench.add_option("--cores", settings.cores, "For each host; 8 in most scenarios")
       ->check(CLI::Range(1, 1024));
-  bench.add_flag("--cold", settings.cold,
-                 "Warm up at the first load and not at peak, and also measure the third second of that");
-  bench.add_option("--warmup", settings.warmup, "Seconds of warm-up, at peak unless --cold")
-      ->check(CLI::Range(0.0, 3600.0));
+  bench.add_flag("--cold", given->cold,
+                 "The default: warm up at the first load, where --cold=false does so at peak. The third "
+                 "second is also measured, if the warm-up lasts so long or this option is given");
+  bench.add_option("--warmup", settings.warmup, "Seconds of warm-up")->check(CLI::Range(0.0, 3600.0));
   bench.add_option("--warmup-requests", settings.warmup_requests,
                    "The warm-up also lasts until so many requests are answered");
   bench.add_option("--settle", settings.settle, "Seconds at each load before measuring")
