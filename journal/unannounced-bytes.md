@@ -16,7 +16,7 @@ The second row is the only part that is a cure. A reader that has made no call f
 
 ## The price
 
-A map that sends into a quiet connection used to work, and now resets it. Four tests expected those bytes, and now expect the reset.
+A map that sends into a quiet connection used to work, and [now resets it](bugs/late_map_resets_quiet_connection.md). Four tests expected those bytes, and now expect the reset.
 The reader cannot spare that case. The rewriter's held bytes also come to an empty ring, after any delay, and the two look the same there.
 The writer could spare it if it knew when the map first sent, but `TCP_INFO` tells only of the last time.
 
