@@ -50,4 +50,5 @@ A stream's error took 0.8 s in one run of eight, while the resets left before th
 We had hoped to delete the partner's side of a VM's crash. But [some deaths leave no socket](bugs/frozen_agent_hides_crash_on_unread_bytes.md), a paused partner hears no reset, and a host may have no way to send one.
 So nothing was deleted, and of the known faults it cures only that of the frozen agent. `nearwire lab crash` aborts a VM's sockets a few milliseconds after its process ends, so there the witness often finds none.
 
-A test with real agents may now pass by the witness where the partner's agent has failed. The simulation has no witness, and still tests that side alone.
+A test with real agents may now pass by the witness where the partner's agent has failed. The simulation has no witness, and still tests that side alone. So do the tests that call `lose_resets`, with real agents.
+We also ran 65 fixed scripts about crashes once, with a build whose hosts send no reset. Only the two that are about the witness failed.

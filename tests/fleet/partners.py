@@ -43,6 +43,12 @@ class Partner:
         assert self.way == "idle" or report["at"] - since < PROMISE
 
 
+def lose_resets(lab, vm):
+    """A dead VM's host sends resets too. Without them, only this VM's own agent can give it an error."""
+    rule = "type filter hook input priority 0; iifname eth0 tcp flags & rst == rst drop"
+    lab.run(vm, "nft", f"table inet lossy {{ chain input {{ {rule}; }}; }}", plain=True)
+
+
 def act(lab, *words):
     """Runs a lab command, and returns a time from just before it."""
     before = time.time()

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import NEARWIRE, PYTHON, Process, wait_until
-from partners import PORT, PROMISE, Partner, act, fleets, serve
+from partners import PORT, PROMISE, Partner, act, fleets, lose_resets, serve
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 
@@ -57,8 +57,19 @@ def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
     bystander.assert_intact()
 
 
+def test_a_partners_own_agent_fails_it_if_no_reset_comes(lab):
+    serve(lab, "vm0")
+    lose_resets(lab, "vm2")
+    partners = every_way(lab, "vm2", "vm0")
+    crashed = act(lab, "crash", "vm0")
+    for partner in partners:
+        partner.assert_failed(crashed)
+    wait_until(lambda: fleets(lab)[1]["sockets_reset"] >= len(partners), "the agent to count them")
+
+
 def test_a_partner_whose_loopback_is_down_is_told_of_a_reset(lab):
     serve(lab, "vm0")
+    lose_resets(lab, "vm2")
     lab.run("vm2", "sh", "-c", "ip address flush dev lo && ip link set lo down", plain=True)
     partner = Partner(lab, "vm2", "vm0", "idle")
     partner.assert_failed(act(lab, "crash", "vm0"))
@@ -71,18 +82,21 @@ def test_a_partner_behind_a_service_address_gets_its_error(lab):
         ip daddr 10.96.0.1 dnat to {lab.addr("vm0")}; ip daddr 10.96.0.2 dnat to {lab.addr("vm1")}; }}; }}"""
     lab.run("vm2", "ip", "route", "add", "10.96.0.0/24", "dev", "eth0", plain=True)
     lab.run("vm2", "nft", rules, plain=True)
+    lose_resets(lab, "vm2")
     partner, bystander = Partner(lab, "vm2", "10.96.0.1"), Partner(lab, "vm2", "10.96.0.2", "again")
     partner.assert_failed(act(lab, "crash", "vm0"))
     bystander.assert_intact()
 
 
-def test_an_error_that_is_read_after_the_agent_has_let_go_is_still_a_reset(lab):
+@pytest.mark.parametrize("victim", ["vm0", "host0"])
+def test_an_error_that_is_read_after_the_agent_has_let_go_is_still_a_reset(lab, victim):
     serve(lab, "vm0")
+    lose_resets(lab, "vm2")
     call = "import socket, sys; s = socket.create_connection(sys.argv[1:]); input('connected'); s.recv(1)"
     partner = lab.start("vm2", PYTHON, "-uc", call, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     partner.wait_for_output("connected")
-    act(lab, "crash", "host0")  # A living host might send the reset itself.
-    wait_until(lambda: fleets(lab)[0]["sockets_reset"] > 0, "the reset")
+    act(lab, "crash", victim)
+    wait_until(lambda: fleets(lab)[-1]["sockets_reset"] > 0, "the reset")
     lab.cli("agent", "leave", "--state-dir", lab.state_folder("host1"))
     print(file=partner.stdin, flush=True)
     partner.wait(20)
@@ -116,6 +130,7 @@ def test_pauses_and_agent_restarts_cost_no_connection(lab):
 @pytest.mark.parametrize("victim", ["vm0", "host0"])
 def test_an_agent_that_missed_a_crash_catches_up(lab, victim):
     serve(lab, "vm0")
+    lose_resets(lab, "vm2")
     partner = Partner(lab, "vm2", "vm0")
     act(lab, "pause", "host1")
     act(lab, "crash", victim)
