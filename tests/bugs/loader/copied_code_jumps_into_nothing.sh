@@ -46,7 +46,12 @@ asm(".text; rooms: zero: .long 0; .fill 64, 1, 0x90\n"
     "around: xor %eax, %eax; syscall; mov %rax, %rax; ret\n"
     "branch: xor %eax, %eax; test %edi, %edi; js 1f; mov %edi, %edi; syscall; 1: ret\n"
     "operand: mov %rdx, %rdx; mov zero(%rip), %eax; syscall; ret\n"
-    "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall; test %eax, %eax; js 1f; ret; nopl 1(%rax, %rax, 1); 1: ret; end:");
+    "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall\n"
+#ifdef ENDS_BEFORE_PADDING
+    "ret; nopl 1(%rax, %rax, 1); end:");
+#else
+    "test %eax, %eax; js 1f; ret; nopl 1(%rax, %rax, 1); 1: ret; end:");
+#endif
 void *take_tail(void *routine) {
   int s = warm_connection();
   prctl(PR_SET_DUMPABLE, 0);  // as after dropping root, which closes /proc/self/mem
@@ -64,5 +69,8 @@ END
 for linking in -pie -static; do
   gcc -w -pthread $linking -DCONTROL=$control rooms.c -o rooms || exit 2
   for room in 0 1 2 3 4; do compare_tails ./rooms $room; done
+  # Padding behind a routine's end is no room, so this program may stay on TCP.
+  gcc -w -pthread $linking -DCONTROL=$control -DENDS_BEFORE_PADDING rooms.c -o rooms || exit 2
+  compare_tails ./rooms 4
 done
 exit $result
