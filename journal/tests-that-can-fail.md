@@ -57,6 +57,14 @@ The demand must not fail by chance. So we ran the 432 scripts that had used ring
 - Waiting on each of twenty connections used up a script's time. Two such scripts now wait only on their first.
 - The witness's pipe first lay among the scripts, and one script copies that folder.
 
+## A second look at the excuses
+
+We ran about 100 scripts that had `Ringless` with the demand forced on. Fourteen had rings on most runs, or were meant to. They now wait for them, and have lost the excuse.
+`no_error_if_container_dies_while_agent_is_down` seemed to be one more, but only its stopped worker's pairings had counted. Its stream never leaves TCP.
+
+For a cure that keeps a program on TCP, the control could show that the set-up gets rings. Nine of 18 such controls do. The others stay on TCP too, and the eight that we tried on release 0.5.0 do so there.
+We tried making `tail.sh` wait for rings in those scripts as well. No control gained any, and one took 65 s in place of 6, so we took that back.
+
 ## What is left
 
 One byte on one ring satisfies the demand, so a script with several connections must still check the one that matters. Open bugs and controls are not watched.

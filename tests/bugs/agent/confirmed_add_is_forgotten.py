@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """The state folder's disk stalls, `vm add` succeeds, and the supervisor is killed just afterwards. The next agent has
 never heard of the VM, although the state folder is there. So the VM's crash gives its partner no error. A named pipe in
 the place of each file's draft stands for the stall.
@@ -30,7 +29,7 @@ def case():
     sh(f"rm {drafts} {one.state}/control.sock")  # or `start` takes the dead socket for the new agent's
     one.start()
     is_listed = "server" in one.nw("vm list")
-    need(client("dial('c', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('c', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     client("block('c')")
     crashed = server.crash()
     end = client("outcome('c', 6)")

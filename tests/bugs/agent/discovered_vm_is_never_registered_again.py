@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A discovered VM's crash is reported, and its next run starts in the same namespace. Discovery does not register that,
 so the report of its crash resets nothing.
 
@@ -24,6 +23,7 @@ def case(rig):
         ask, echo = rig.talk(web, db)
         until(lambda: "db" in host.vms(), 5)
         assert ask.is_talking()
+        came or host.wait_for_rings()
         host.ask("vm", "remove", "db", "--crashed")
         came.append(bool(ask.said("error", 5)))
         echo.kill()

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: It checks the agent's commands, settings and records, which need no ring.
 """The state folder is copied with `cp -a`. A VM then migrates away and back, so that it has a new --pid. Later the
 agent is stopped, the copy is moved into place with `mv`, and the agent is started. It takes the VM for crashed, and
 resets the healthy connections of its programs. It knows a restored pulse only by its time of change, which `mv` keeps.
@@ -41,7 +40,7 @@ def case():
     one, two = Host(1), Host(2)
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", one, "10.0.0.2").add()
     server("serve()")
-    need(client("dial('c', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('c', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     time.sleep(1.5)
     back_up(one.state)
     migrate(server, two), migrate(server, one)

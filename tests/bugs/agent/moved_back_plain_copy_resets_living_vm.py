@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """As moved_back_backup_resets_living_vm.py, with a copy that does not keep the files' times."""
 
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
+# Ringless: Its sender must have bytes left in the kernel, so the stream never leaves TCP.
 """A container is killed while the agent is stopped, as during `systemctl restart nearwire` or a rollout of
 the chart. It had bytes left to send, so its FIN never leaves before the engine removes its link. The agent
 comes back, and the partner still gets no error: its blocked read never ends.

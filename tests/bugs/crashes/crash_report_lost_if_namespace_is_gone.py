@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM without --pid crashes, and its namespace is cleaned up, while the agent is restarting. The
 orchestrator's `vm remove --crashed` waits for the agent, as documented, and succeeds. But nothing is reset,
 and the VM's partners wait for ever. With the argument `reload` the agent is never stopped: it is only
@@ -17,8 +16,9 @@ from rig.namespaces import CONTROL, main, sh
 
 WAIT = """
 import socket, sys
+from rig.warming import rounds_onto_rings
 peer = socket.create_connection((sys.argv[1], 7000))
-for _ in range(1000):
+for _ in rounds_onto_rings(peer, 1000):
     peer.send(b"x"), peer.recv(1)
 print("waiting", flush=True)
 try:

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 """A VM is frozen, and its --pid process is killed while its agent is stopped. The next agent cannot date the
 death, so it does not silence the VM, whose kernel answers the keepalives. The partner gets no error, even
 after `vm remove --crashed`.
@@ -18,7 +17,7 @@ def case():
     one = Host(1, peers=())
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", one, "10.0.0.2").add()
     server("serve()")
-    need(client("dial('c', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('c', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     client("block('c')")
     server.program.send_signal(signal.SIGSTOP)
     one.stop()

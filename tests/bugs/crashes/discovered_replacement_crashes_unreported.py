@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """With discovery on, a namespace is replaced: the new one is given the address a moment before the old one
 is deleted. `vm list` shows the address, and connections use rings. But when the new VM crashes, `vm remove
 --crashed` succeeds and resets nothing, so its partner waits for ever.
@@ -16,8 +15,9 @@ from rig.namespaces import CONTROL, ECHO, NEARWIRE, main
 
 CLIENT = """
 import socket, sys, time
+from rig.warming import rounds_onto_rings
 peer = socket.create_connection((sys.argv[1], 7000))
-for _ in range(300):
+for _ in rounds_onto_rings(peer, 300):
     peer.send(b"x"), peer.recv(1), time.sleep(0.003)
 print("waiting", flush=True)
 try:

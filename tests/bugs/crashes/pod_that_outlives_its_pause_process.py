@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A pod's pause process dies, and the runtime reports the pod's end while its containers go on. Their connection must
 be kept while they answer, and must fail once their link goes. This has never been seen to go wrong.
 
@@ -18,7 +17,7 @@ def case():
     one = Host(1, peers=())
     client, pod = Vm("client", one, "10.0.0.1").add(), Vm("pod", one, "10.0.0.2").add(pid=False)
     pod("serve()")
-    need(client("dial('c', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('c', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     with socket.socket(socket.AF_UNIX) as agent:
         agent.connect(f"{one.state}/control.sock")
         request = {"version": 1, "command": "remove", "name": "pod", "crashed": True, "ended": True}

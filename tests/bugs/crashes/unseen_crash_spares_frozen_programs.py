@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """Two VMs' --pid processes end while their agent is stopped, or with the argument `killed` or `frozen` is that. The
 programs of both live on, so their kernels answer. Nobody reports the first crash, and a next run has begun in that
 namespace, whose connection must be kept. The second VM's program began during the agent's absence, so only the
@@ -37,7 +36,7 @@ def case(how=sys.argv[-1]):
     client, first, second = (Vm(name, one, f"10.0.0.{n + 1}").add() for n, name in enumerate("abc"))
     first.address, second.address = "10.0.0.2", "10.0.0.3"
     first("serve()")
-    need(client("dial('old', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('old', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     client("block('old')")
     first.program.send_signal(signal.SIGSTOP)
     time.sleep(1.5)

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 """A VM departs and is frozen for its migration, which fails for good. The orchestrator reports that with
 `vm remove --crashed`. A departed VM is not silenced, and its kernel still answers the keepalives, so the
 partner's blocked read gets no error.
@@ -17,7 +16,7 @@ def case():
     one = Host(1, peers=())
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", one, "10.0.0.2").add()
     server("serve()")
-    need(client("dial('c', '10.0.0.2', 50)") == "ok", "the connection does not work")
+    need(client("dial('c', '10.0.0.2', 50, on_rings=True)") == "ok", "the connection does not work")
     client("block('c')")
     if not CONTROL:
         one.nw("vm depart server")

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM migrates, and its process at the source (--pid) ends. If neither `vm arrive` at the target nor `vm
 remove` at the source comes within 0.5 s, its connections are reset, although it runs and answers.
 docs/fleet.md gives 1.4 s, and says that even then it keeps them while it answers.
@@ -18,7 +17,7 @@ def case():
     one, two = Host(1), Host(2)
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", one, "10.0.0.2").add()
     server("serve()")
-    need(client("dial('c', '10.0.0.2', 2000)") == "ok", "no connection")
+    need(client("dial('c', '10.0.0.2', 2000, on_rings=True)") == "ok", "no connection")
     time.sleep(1)
     one.nw("vm depart server")
     server.move_link(two)

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM crashes while its agent is stopped, and is restarted in the same namespace on another host, which announces
 the new run. The first agent returns, and the orchestrator clears up there with `vm remove --crashed`. That resets the
 connections of the new run, although the first agent knows that it lives on the other host.
@@ -28,7 +27,7 @@ def case():
         [*inside(server.ns), NW, "run", "--", sys.executable, "-c", GUEST],
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     server("serve()")
-    need(client("[dial(k, '10.0.0.2', 50) for k in range(5)]") == ["ok"] * 5, "no connections to the next run")
+    need(client("[dial(k, '10.0.0.2', 50, on_rings=k == 0) for k in range(5)]") == ["ok"] * 5, "no connections to the next run")
     if not CONTROL:
         one.start()
     time.sleep(4)

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Status: fixed
-# Ringless: Its connections must behave so on either path, and it does not wait for rings.
 """A VM has two links, and routes by source address, as a cloud's images do for a second interface. Its first
 link leads to a gateway that masquerades. It has an idle connection from its second address. A migration is
 begun and called off. The agent's keepalive ignores the source's routes and leaves by the first link, so the
@@ -17,7 +16,7 @@ from scenarios.two_links import dial_from_second_link
 
 def case():
     one, client = dial_from_second_link()
-    need(client("talk('c', 50)") == "ok", "the connection does not work")
+    need(client("talk('c', 50, on_rings=True)") == "ok", "the connection does not work")
     time.sleep(1)
     if not CONTROL:
         one.nw("vm depart client"), one.nw("vm arrive client")

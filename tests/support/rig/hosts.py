@@ -31,18 +31,19 @@ def serve(port=7000):
             c = l.accept()[0]; S["in%d" % len(S)] = c
             threading.Thread(target=echo, args=(c,), daemon=True).start()
     threading.Thread(target=loop, daemon=True).start()
-def talk(k, rounds=1):
+def talk(k, rounds=1, on_rings=False):
+    if on_rings: from rig.warming import rounds_onto_rings
     try:
         S[k].settimeout(3)
-        for _ in range(rounds):
+        for _ in rounds_onto_rings(S[k], rounds) if on_rings else range(rounds):
             S[k].sendall(b"x")
             if S[k].recv(1) != b"x": return "EOF"
         S[k].settimeout(None)
         return "ok"
     except OSError as e: return name_of(e)
-def dial(k, address, rounds=1, port=7000):
+def dial(k, address, rounds=1, port=7000, on_rings=False):
     S[k] = socket.create_connection((address, port), 5)
-    return talk(k, rounds)
+    return talk(k, rounds, on_rings)
 def background(k, call):
     def run():
         try: what = call()
