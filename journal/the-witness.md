@@ -20,7 +20,7 @@ The witness is forked from the worker before that has threads, and gets each VM'
 | Who sends the resets? | Both, with the same code | The worker may abort a socket before the witness has read it. To hand over would make one wait for the other. The price is twice the packets, up to about 20 for a connection on each link that is tried |
 | Which number? | Both ends of the dead socket's queue, and any between that the partner names | The prototype answered whatever number a partner named. That would end a next owner's connection with the same ports, or let a VM end another tenant's |
 | What of a partner on the same host? | Its socket is aborted and its VM marked, as in a sweep | A guest on rings may have to take a peer's reset for the end of a program, and only the mark tells a crash from that |
-| Is the VM off the network? | No packet reaches its links while the host pings it | Answers to pings miss a VM with a firewall. Multicasts are left out, since the far end of a cut link still sends them |
+| Is the VM off the network? | No packet reaches its links while the host pings it and sends keepalives in its name | Answers to pings miss a VM with a firewall. Pings alone [cut the stream of a VM on a macvlan link](bugs/witness_cuts_tail_of_vm_it_cannot_ping.md). Multicasts are left out, since the far end of a cut link still sends them |
 
 A reset at the end of the queue is taken only by a partner that has every byte. So it need not wait for the 1.1 s that undelivered bytes get. That matters, since a server's last reply is often still unacknowledged.
 

@@ -171,6 +171,7 @@ struct DeadVm {
   std::vector<AddressKey> keys;
   Neighbours neighbours;
   std::vector<Reset> held{}, ending{}, delivering{};
+  std::vector<ListedSocket> closed{};  // those of `ending` and `delivering`
 
   [[nodiscard]] bool has(const Address& address) const {
     return std::ranges::count(keys, address, &AddressKey::address) != 0;
@@ -221,19 +222,34 @@ void reset_from(Time began, const DeadVm& vm, const std::vector<Reset>& resets) 
 // multicasts with which the far end of any link announces itself.
 class Isolation {
  public:
-  Isolation(int netns, const std::vector<AddressKey>& keys)
-      : netns_(netns), pings_(netns, keys, steady_now()), received_(received()) {}
+  explicit Isolation(const DeadVm& vm)
+      : netns_(vm.translator->netns()),
+        closed_(vm.closed),
+        territory_(vm.translator),
+        pings_(netns_, vm.keys, steady_now()),
+        received_(received()) {}
 
   // Returns once it has lasted so long, or has ended. Only time in which the host has pinged counts.
   bool lasts(Time length) {
     for (; pinged_for_ < length; pinged_for_ += kTick / 2) {
       if (pings_.ping(steady_now()) || received() > received_) return false;
+      ask_next_partners();
       std::this_thread::sleep_for(kTick / 2);
     }
     return received() <= received_;
   }
 
  private:
+  // A host cannot ping a VM on a macvlan link, and a reader that has stalled sends nothing unasked.
+  void ask_next_partners() {
+    constexpr size_t kAtOnce = 8;
+    SweepOrders orders;
+    while (orders.questions.size() < std::min(kAtOnce, closed_.size()))
+      orders.questions.push_back(&closed_[asked_++ % closed_.size()]);
+    orders.pleas = orders.questions;
+    territory_.carry_out(orders);
+  }
+
   [[nodiscard]] int64_t received() const {
     int64_t packets = -sockets::counters_of_netns(netns_)["Ip6InMcastPkts"];
     for (const auto& [link, count] : sockets::packets_received(netns_))
@@ -242,6 +258,9 @@ class Isolation {
   }
 
   const int netns_;
+  const std::span<const ListedSocket> closed_;
+  size_t asked_ = 0;
+  Territory territory_;
   Delivery pings_;
   const int64_t received_;
   Time pinged_for_{};
@@ -249,9 +268,9 @@ class Isolation {
 
 void reset_in_turn(const DeadVm& vm) {
   reset_from(steady_now() + kUnheard, vm, vm.held);
-  if (vm.ending.empty() && vm.delivering.empty()) return;
+  if (vm.closed.empty()) return;
   const int netns = vm.translator->netns();
-  Isolation isolation(netns, vm.keys);
+  Isolation isolation(vm);
   if (!isolation.lasts(kUnheard)) return;
   reset_from(steady_now(), vm, vm.ending);
   if (vm.delivering.empty()) return;
@@ -281,6 +300,7 @@ void send_resets(const std::shared_ptr<Translator>& vm, const std::vector<Addres
       auto& group = socket.held ? dead.held : bytes == 0 ? dead.ending : dead.delivering;
       group.push_back(
           {socket.flow, numbers->unacknowledged, numbers->unacknowledged + bytes, numbers->expected});
+      if (!socket.held) dead.closed.push_back(socket);
     }
   });
   start_job([dead = std::move(dead)] { reset_in_turn(dead); });

@@ -3,11 +3,12 @@
 //
 //   The dead VM's socket               Its reset leaves
 //   held by a program                  after kUnheard
-//   closed, and all bytes have arrived once the VM has got no packet for kUnheard, despite its host's pings
+//   closed, and all bytes have arrived once the VM has got no packet for kUnheard
 //   closed, with bytes to deliver      the same if the VM has no carrier, or else after kAskingThroughACut
 //
-// A VM that does get a packet has only exited, and its kernel delivers what is left. A reset has a number
-// that the dead socket vouches for, so it can end no other connection. See journal/the-witness.md.
+// Meanwhile its host pings it, and sends keepalives in its name. A VM that does get a packet has only exited,
+// and its kernel delivers what is left. A reset has a number that the dead socket vouches for, so it can end
+// no other connection. See journal/the-witness.md.
 #pragma once
 
 #include "agent/fleet/check/census.hpp"
