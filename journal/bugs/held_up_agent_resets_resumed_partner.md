@@ -14,5 +14,5 @@ By reasoning, a wait after every standstill or restart would fail it now and the
 
 **Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py`
 
-**On an overloaded machine it still fails.** At a load of about 75 on 32 cores, the script failed 4 runs of 8 with release 0.5.0, and 3 of 8 with a later build. With that load gone it passed all 16.
-We suspect the waits for the kernel's lock on links, but caught no failure with its logs, so that is not traced.
+**On an overloaded machine it still failed.** At a load of about 75 on 32 cores, the script failed 4 runs of 8 with release 0.5.0, and 3 of 8 with a later build. With that load gone it passed all 16.
+None of those failures was caught with its logs. Busy loops on the script's two cores did not bring one on in 18 runs, but [a wait for the kernel's lock on links](held_links_reset_resumed_partner.md) gives that reset every time.

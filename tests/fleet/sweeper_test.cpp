@@ -80,6 +80,11 @@ class Sweeps : public testing::Test {
     }
   }
 
+  // Only the waits that the planner asks for count, and not the time that a busy machine adds.
+  void sweep_for_waits_of(Time span) {
+    while ((span -= std::max(planner.next_sweep() - steady_now(), 1ms)) > 0ms) sweep();
+  }
+
   Territory& territory() { return territory_.value(); }
 
   Ruling ruling;
@@ -163,11 +168,29 @@ TEST_F(Sweeps, AfterADeathOnlyTheConnectionsThatStaySilentAreReset) {
     for (const int socket : {connections[0].client, connections[0].server}) deafen(socket);
     std::this_thread::sleep_for(100ms);
     ruling = dead_since(steady_now());
-    sweep_for(3s);
+    sweep_for_waits_of(3s);
     EXPECT_GT(reset, 0);
     EXPECT_TRUE(has_crash_mark());
     for (const sockets::Connection& connection : connections)
       EXPECT_EQ(send(connection.client, "x", 1, MSG_NOSIGNAL), &connection == &connections.front() ? -1 : 1);
+  }
+}
+
+// The first of two idle sockets answers its question. The next sweep comes late, and its listing is slow.
+TEST(SweepPlanners, AnAnswerCountsThoughTheSweepThatFindsItIsLate) {
+  constexpr Time kDeath = 1h;
+  for (const bool is_answered : {true, false}) {
+    SweepPlanner planner;
+    const auto sweep = [&](Time began, Time lag, Time first_heard) {
+      SocketListing listing{.began = began, .lag = lag, .sockets = {}, .ping_answers = {}};
+      for (const Time heard : {first_heard, kDeath - 1min})
+        listing.sockets.push_back(
+            {.flow = {}, .cookie = listing.sockets.size() + 1, .peer = kLoopback, .heard = heard - lag});
+      const auto consult = [&](const Address&, Time) { return dead_since(kDeath); };
+      return planner.sweep({.everything = true, .peers = {}}, listing, consult, began + lag).resets.size();
+    };
+    EXPECT_EQ(sweep(kDeath + 50ms, 0ms, kDeath - 1min), 0);
+    EXPECT_EQ(sweep(kDeath + 500ms, 300ms, is_answered ? kDeath + 50ms : kDeath - 1min), is_answered ? 0 : 2);
   }
 }
 

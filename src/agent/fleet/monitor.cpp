@@ -251,7 +251,9 @@ void CrashMonitor::save_unplugged() {
   if (!has_resumed_) return;
   std::set<uint64_t> unplugged;
   for (const auto& [name, vm] : vms_) {
-    if (vm.unplugged_ticks > 0 || steady_now() < vm.reconnected_by) unplugged.insert(vm.resident.incarnation);
+    // A check that is held up may be waiting for its look at the link.
+    if (vm.unplugged_ticks > 0 || steady_now() < vm.reconnected_by || sweeper_.is_held_up(name))
+      unplugged.insert(vm.resident.incarnation);
   }
   store_.save_unplugged(unplugged);
 }

@@ -106,13 +106,15 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
     if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
     open.due = open.second_look > now + kGrain ? open.second_look : kForever;
+    for (const ListedSocket* socket : sockets) {
+      open.heard = std::max(open.heard, socket->heard.value_or(kNever));
+      open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
+    }
+    // This comes first, since a discount may move the question past its answer.
+    if (open.heard + listing.lag + kGrain >= open.unanswered_since) open.unanswered_since.reset();
     if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
     if (is_querying) open.query_before = now - kLately;
     if (!sockets.empty()) {
-      for (const ListedSocket* socket : sockets) {
-        open.heard = std::max(open.heard, socket->heard.value_or(kNever));
-        open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
-      }
       Hearing hearing{listing, sockets, open.heard, consult(peer, open.heard), open, now};
       if (is_querying && !hearing.ruling.has_agent) unqueried_[peer] = open.query_before;
       if (hearing.ruling.has_agent && unqueried_.contains(peer))
@@ -203,10 +205,8 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
   ask_dead_vms_host(peer, hearing, orders);
-  if (hearing.heard + hearing.listing.lag + kGrain >= open.unanswered_since ||
-      hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag) {
+  if (hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag)
     open.unanswered_since.reset();
-  }
   const bool is_doubted = needs_asking(hearing);
   const bool asks = ask_after_death(hearing, orders) || is_doubted;
   if (asks) {

@@ -35,7 +35,8 @@ struct Member {
   Census census;
   State state = State::kResting;
   VmCheck::News news{};
-  Time next_step = kForever;  // while it rests
+  Time next_step = kForever;   // while it rests
+  Time step_began = kForever;  // unless it rests
   bool is_removed = false;
   bool is_in_census = false;
   bool has_arrived = false;
@@ -118,6 +119,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     }
     timers_.erase({std::exchange(vm->next_step, kForever), vm});
     vm->state = Member::State::kStepping;
+    vm->step_began = steady_now();
     steps_.add([self = shared_from_this(), vm] { self->step(vm); });
   }
 
@@ -376,6 +378,13 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare, std::sha
 
 void Sweeper::await_crashes(Time limit) const {
   schedule_->context->dead.await_expected(limit);
+}
+
+bool Sweeper::is_held_up(const std::string& name) const {
+  const std::lock_guard lock(schedule_->mutex);
+  const auto found = schedule_->vms.find(name);
+  return found != schedule_->vms.end() && found->second->state != Member::State::kResting &&
+         steady_now() - found->second->step_began >= kHeldUp;
 }
 
 void Sweeper::note_loss() {

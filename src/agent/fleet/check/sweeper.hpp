@@ -68,6 +68,9 @@ class Sweeper {
   // Waits until that is done for all of them, for `limit` at most. Hold no lock that the callbacks take.
   void await_crashes(Time limit) const;
 
+  // Whether a step of the VM's check has lasted kHeldUp, as one does that waits for a kernel's lock.
+  [[nodiscard]] bool is_held_up(const std::string& name) const;
+
   // A VM has died whose sockets cannot be listed.
   void note_loss();
 
