@@ -26,12 +26,22 @@ One declared tenant wins. Two that differ, or only a row that does not hold, mea
 
 An unknown tenant is named `unknown-KEY-RANDOM`. Pairing compares names, so the VM shares with nobody. The fleet uses KEY, which is that of the tenant that the VM had or probably had, so it hears of crashes and its own is reported. No message changed.
 
+## What the first form got wrong
+
+It looked only at the name that a VM had got. So a replacement that started beside its isolated predecessor got a number, and with it the default tenant, where 0.5.0 had kept it alone.
+We had guessed that it could not be told from a replica. But a replica ran already when the tenant was given. So a row that does not hold now also covers the name that a container asked for, and each name under which it starts later.
+Each replica that runs at that moment gets a row for its id, with the tenant that it has. That row gives no tenant either. It only lifts the doubt about the name. The exemptions of 0.5.0 convert to such rows.
+
+It also dropped the time stamps. A container that returned to a host with a later tenant was alone, and an old checkpoint overwrote the operator's later declaration with an unknown tenant.
+Each row had a serial already, to forget the oldest. That is now a Lamport clock which follows the time of day, and a checkpoint carries it in the field that 0.5.0 used.
+
+`renamed_containers_namesake_is_shared` and `return_loses_later_tenant` had been replaced by weaker steps. They are back, with the checks that they had in 0.5.0.
+
 ## What it costs
 
 - A VM or a container of `ctr` that restarts with no tenant is alone, where 0.5.0 gave it the earlier one. `tenant set` restores that.
-- A replacement that starts while its predecessor has the name gets a number, and so counts as a new container with the default tenant. Release 0.5.0 kept it alone, and could not tell it from a replica. `tenant set container/NAME` covers both.
-  The same holds for a name that a container got by `podman rename` after its `vm add`.
-- A container that returns to a host with another tenant than it had there is alone, since no time stamp says which is the later.
+- A tenant that 0.5.0 stored for a chosen id now holds for any container with that id. That release also compared the tenant that it would otherwise have had.
+- If a replica's chosen id goes to a new container, that one counts as the replica, and has the default tenant.
 - A host outside a fleet [still takes](bugs/arrival_outside_a_fleet_joins_empty_tenant.md) an arrival with no `--tenant` for one of the empty tenant. It has nothing else to go by.
 
 A review expected 1,200 lines to go. About 350 went. The table, its command, the conversion and the split of `host.cpp` into three files have added about 600. The rest of what the review counted keeps namespaces and addresses, and stays.
@@ -48,8 +58,6 @@ Each script below asserted a tenant that the rule no longer infers. A is `tenant
 | `order_beside_reused_sidecar_erases_other_tenant` | B's first two steps | Likewise |
 | `reload_moves_vm_by_reused_sidecar_id` | B's sidecar and reload | Yes, with the tenant declared |
 | `restart_beside_sidecar_loses_operators_tenant` | B's restart beside a sidecar | Yes, with the tenant declared |
-| `renamed_containers_namesake_is_shared` | B's steps with Podman | No. Three of its six checks wanted a numbered or renamed namesake alone, and it now has the default tenant unless its name is declared |
-| `return_loses_later_tenant` | B's last step | No. It demands a tenant of its own, in place of the later one |
 | `upgraded_host_loses_tenant_at_reboot` | `tenants_of_0_5_0_are_lost` | It tested the file of an unreleased build. The new one has a file that 0.5.0 wrote |
 
 | Edited | How |

@@ -10,6 +10,6 @@ under the later name. And when the operator let the new `db` out into the shared
 **Fix.** A grant also keeps each name under which its container has started, with no number added. The default tenant takes only the name from other containers' grants.
 A name that a container has had only while it ran is never seen, since Podman does not tell its runtime of a renaming.
 
-**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+**Since then.** The first form of [declared tenants](../declared-tenants.md) brought this back. `Tenants::guard_name` now keeps those names.
 
-**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`
+**Test.** `tests/bugs/isolation/renamed_containers_namesake_is_shared.py`

@@ -8,6 +8,6 @@
 
 **At first.** It was found late, and we tried no fix.
 
-**Fix.** With [declared tenants](../declared-tenants.md), only the VM's own name is in doubt, and not the name that it asked for.
+**Fix.** With [declared tenants](../declared-tenants.md), a replica's id records the tenant that it had, whether that id is random or not.
 
 **Test.** `tests/bugs/upgrades/replica_from_0_4_0_gets_tenant_of_its_own.py`

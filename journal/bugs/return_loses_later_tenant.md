@@ -9,6 +9,6 @@
 **Fix.** To prefer the checkpoint would let an old backup undo the operator. So each grant has a stamp, which travels with the checkpoint. It is the time of day, or else just above the container's last stamp.
 A checkpoint with a later stamp replaces the grant. Any other conflict still gives a tenant of its own.
 
-**Since then.** This fix has given way to [declared tenants](../declared-tenants.md).
+**Since then.** The first form of [declared tenants](../declared-tenants.md) brought this back. The stamp is now a declaration's serial.
 
-**Test.** `tests/bugs/isolation/containers_tenant_is_inferred.py`
+**Test.** `tests/bugs/isolation/return_loses_later_tenant.py`

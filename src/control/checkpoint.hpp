@@ -47,12 +47,13 @@ struct Checkpoint {
   std::vector<int> still_tied;  // processes that could not be made to let go of their channels
   bool has_tenant = false;      // that an operator has given it
   std::string tenant;
+  int64_t order_stamp = 0;  // see agent::Declaration::serial
 
   // Nothing if the images were made without Nearwire. Throws if the file is damaged.
   static std::optional<Checkpoint> read(const std::filesystem::path& images);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, incarnation, addresses, connections,
-                                                has_own_locks, still_tied, has_tenant, tenant)
+                                                has_own_locks, still_tied, has_tenant, tenant, order_stamp)
 
 // Throws unless the list is empty.
 void expect_detached(const std::vector<int>& still_tied);

@@ -312,6 +312,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
                       chosen.tenant,
                       chosen.is_infra,
                       chosen.brings_order,
+                      chosen.order_stamp,
                       chosen.pid};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
@@ -339,6 +340,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     enrolment.joined = true;
     enrolment.vm = first->vm;
     enrolment.vm.netns = vm.netns;
+    if (enrolment.vm.tenant != vm.tenant) enrolment.order_stamp = 0;
     // A container that comes after the plugin may have networks without it. One that joins another could
     // bring addresses that the other has given itself.
     const bool brings = !network.empty() || (is_first_container && vm.tenant == first->vm.tenant);

@@ -31,6 +31,7 @@ struct Enrolment {
   bool chose_tenant = false;  // so no network changes it
   bool is_infra = false;      // it only holds a pod's namespaces, for containers that are enrolled too
   bool brings_order = false;  // an operator had given it that tenant before its checkpoint
+  int64_t order_stamp = 0;    // see agent::Declaration::serial
   int pid = 0;                // of the container's first process
 
   [[nodiscard]] bool runs_programs() const { return network.empty() && !is_infra; }
@@ -38,7 +39,7 @@ struct Enrolment {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
                                                 addresses, reloader, is_heir, own_name, chose_tenant,
-                                                is_infra, brings_order, pid)
+                                                is_infra, brings_order, order_stamp, pid)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 // The last enrolment of each lasting namespace whose containers have all gone while no agent could be told.
@@ -52,7 +53,8 @@ struct Choices {
   bool only_joins = false;    // it is not under Nearwire, and so makes no VM
   std::string alias{};        // a name that it may have asked for
   bool is_infra = false;      // see Enrolment
-  bool brings_order = false;  // likewise, as is the next
+  bool brings_order = false;  // likewise, as are the rest
+  int64_t order_stamp = 0;
   int pid = 0;
 };
 

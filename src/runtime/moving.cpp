@@ -141,6 +141,7 @@ class Restore {
     if (saved_ && saved_->has_tenant) {
       vm->tenant = saved_->tenant;
       choices.tenant = choices.brings_order = true;
+      choices.order_stamp = saved_->order_stamp;
     }
     // A copy with other addresses is another VM.
     if (saved_ && control::without(saved_->addresses, vm->addresses) != saved_->addresses)

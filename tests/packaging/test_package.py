@@ -1,5 +1,6 @@
 """The Debian packages and `make install`, each in a folder of the test's own."""
 
+import json
 import os
 import pty
 import re
@@ -131,17 +132,21 @@ def test_the_unit_is_valid_and_the_agent_feeds_its_watchdog(unpacked, folder):
         assert [manager.recv(100) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
 
 
-def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
-    """The maintainer scripts leave the machine's agent alone here, so this does their work on its own."""
+def dpkg_in(folder):
     root = folder / "root"
     (root / "var/lib/dpkg").mkdir(parents=True)
-    dpkg = [
+    return [
         "dpkg",
         f"--root={root}",
         f"--log={folder / 'log'}",
         "--force-script-chrootless",
         "--force-depends",
     ]
+
+
+def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
+    """The maintainer scripts leave the machine's agent alone here, so this does their work on its own."""
+    root, dpkg = folder / "root", dpkg_in(folder)
     run(*dpkg, "--install", package)
     assert (root / "etc/nearwire/agent.toml").exists()
     with RealHost(folder, root / "usr") as host:
@@ -159,6 +164,52 @@ def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
         client.assert_running()
         client.finish()
     assert not [path for path in root.rglob("*nearwire*") if "var/lib" not in str(path)]
+
+
+def name_the_plugin(root):
+    (network := root / "etc/cni/net.d/shop.conflist").parent.mkdir(parents=True)
+    network.write_text('{"plugins": [{"type": "nearwire"}]}')
+    return network
+
+
+def check_what_engines_need(prefix, folder):
+    """Only those files are left, and they work with nothing else of Nearwire's."""
+    left = {str(path.relative_to(prefix)) for path in prefix.rglob("*") if not path.is_dir()}
+    assert left == {"bin/nearwire-runc", "bin/nearwire-crun", "lib/cni/nearwire"}
+    for runtime in "runc", "crun":
+        assert run(prefix / f"bin/nearwire-{runtime}", "--version").stdout == run(runtime, "--version").stdout
+    result = {"cniVersion": "1.0.0", "ips": [{"address": "10.22.0.2/24"}]}
+    network = {"cniVersion": "1.0.0", "name": "shop", "stateDir": str(folder / "state"), "prevResult": result}
+    variables = {"CNI_CONTAINERID": "db", "CNI_IFNAME": "eth0", "CNI_NETNS": "/proc/self/ns/net"}
+    for command, answer in ("ADD", result), ("CHECK", None), ("DEL", None):
+        words = shutil.which("unshare"), "--net", prefix / "lib/cni/nearwire"
+        said = run(*words, input=json.dumps(network), env=variables | {"CNI_COMMAND": command}).stdout
+        assert json.loads(said or "null") == answer
+
+
+def test_dpkg_leaves_what_engines_need_until_none_names_it(package, folder):
+    root, dpkg = folder / "root", dpkg_in(folder)
+    run(*dpkg, "--install", package), run(*dpkg, "--remove", "nearwire")
+    check_what_engines_need(root / "usr", folder)
+    network = name_the_plugin(root)
+    assert "still names them" in run(*dpkg, "--purge", "nearwire").stderr
+    check_what_engines_need(root / "usr", folder)
+    network.unlink()
+    run(*dpkg, "--install", package), run(*dpkg, "--purge", "nearwire")
+    assert not list(root.glob("usr/**/*nearwire*"))
+
+
+def test_uninstall_leaves_what_an_engine_names(folder):
+    environment = os.environ | {"DESTDIR": str(folder / "root")}
+    with sole_use_of("install_manifest"):
+        run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+        manifest = shutil.move(BUILD / "install_manifest.txt", folder)
+    network, prefix = name_the_plugin(folder / "root"), folder / "root/usr/local"
+    assert "still names them" in run(SOURCE / "packaging/uninstall", manifest, env=environment).stderr
+    check_what_engines_need(prefix, folder)
+    network.unlink()
+    run(SOURCE / "packaging/uninstall", manifest, env=environment)
+    assert not [path for path in prefix.rglob("*") if not path.is_dir()]
 
 
 def test_uninstall_removes_the_prefix_that_it_is_given(folder):

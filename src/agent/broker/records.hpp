@@ -59,7 +59,9 @@ struct Declaration {
   std::string subject;
   std::string tenant;
   bool holds = false;  // otherwise only an earlier VM had that tenant
-  int64_t serial = 0;  // the oldest is forgotten first
+  // Orders declarations, also between hosts. It is the time of day in microseconds, or else just above the
+  // latest that this host has seen, so a slow clock does no harm. The oldest is forgotten first.
+  int64_t serial = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declaration, subject, tenant, holds, serial)
 

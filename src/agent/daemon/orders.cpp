@@ -114,6 +114,7 @@ bool Orders::is_removed(uint64_t netns_cookie) const {
 // The result becomes an order, so that the VM keeps its tenant while containers come and go.
 void Orders::follow_declarations(const control::VmSpec& container, uint64_t netns_cookie,
                                  const Enrolments& enrolments) {
+  tenants_.note_restore(container, enrolments);
   const std::optional<std::string> tenant = tenants_.tenant_of(container, enrolments);
   const Order* const earlier = with_tenant(netns_cookie);
   const bool was_unknown = earlier != nullptr && fleet::is_unknown_tenant(earlier->tenant);
@@ -126,8 +127,10 @@ void Orders::follow_declarations(const control::VmSpec& container, uint64_t netn
     if (was_unknown) return;
     log::warning("tenant_in_doubt", {{"name", container.name}});
   }
-  if (std::ranges::any_of(enrolments, &Enrolment::brings_order))
-    tenants_.declare({container.name, container.netns, {}, *tenant}, enrolments, true);
+  const bool is_declared =
+      !fleet::is_unknown_tenant(*tenant) || std::ranges::any_of(enrolments, &Enrolment::brings_order);
+  if (is_declared && (earlier == nullptr || earlier->tenant != *tenant || earlier->name != container.name))
+    tenants_.guard_name({container.name, container.netns, {}, *tenant}, enrolments);
   put(Order{.netns_cookie = netns_cookie,
             .netns = container.netns,
             .name = container.name,

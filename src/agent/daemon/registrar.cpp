@@ -154,8 +154,11 @@ bool Registrar::obey(const std::string& command, const json& request, const Resp
   json travels = json::object();
   const Vm* const dumped = command == "checkpoint" ? registry_.named(request.at("name")) : nullptr;
   const Order* const order = dumped != nullptr ? orders_.with_tenant(dumped->netns_cookie) : nullptr;
-  if (order != nullptr && order->tenant != control::machines_tenant())
-    travels = {{"has_tenant", true}, {"tenant", order->tenant}};
+  if (order != nullptr && order->tenant != control::machines_tenant()) {
+    travels = {{"has_tenant", true},
+               {"tenant", order->tenant},
+               {"order_stamp", tenants_.serial_of(order->tenant, dumped->enrolments)}};
+  }
   if (checkpoints_.obey(command, request, adding(travels, respond))) return true;
   const std::optional<json> result = carry_out(command, request);
   if (result) respond([&] { return *result; });

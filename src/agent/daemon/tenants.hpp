@@ -33,8 +33,14 @@ class Tenants {
   [[nodiscard]] std::optional<std::string> tenant_of(const control::VmSpec& vm,
                                                      const Enrolments& enrolments) const;
 
-  // For `vm add --tenant`, or for a checkpoint, which leaves alone what the operator has `set` for a name.
-  void declare(const control::VmSpec& vm, const Enrolments& enrolments, bool is_restored = false);
+  // For `vm add --tenant`.
+  void declare(const control::VmSpec& vm, const Enrolments& enrolments);
+  // The next container that asks for this one's name may be its replacement, so its tenant is unknown. Those
+  // that have asked for it already are not.
+  void guard_name(const control::VmSpec& container, const Enrolments& enrolments);
+  // A checkpoint carries the declaration for its container's ids, and its serial. The later one counts.
+  [[nodiscard]] int64_t serial_of(const std::string& tenant, const Enrolments& enrolments) const;
+  void note_restore(const control::VmSpec& container, const Enrolments& enrolments);
   // After a plain `vm remove`, the name is free for another VM.
   void note_removal(const std::string& name);
 
@@ -44,7 +50,9 @@ class Tenants {
   [[nodiscard]] std::vector<Declaration> all() const;
 
  private:
-  void put(Declaration declaration);
+  [[nodiscard]] const Declaration* find(const std::string& subject) const;
+  void put(Declaration declaration);  // with the next serial
+  void store(const Declaration& declaration);
   void erase(const std::string& subject);
   void forget_oldest();
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <span>
+
 #include "agent/daemon/subjects.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -46,9 +48,10 @@ struct Grant {
   int64_t noted = 0;  // on the steady clock
   bool is_hosts = false;
   std::set<std::string> aliases;  // the container's other names
+  int64_t stamp = 0;              // a Declaration's serial
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Grant, name, tenant, holders, given, has_stopped, noted,
-                                                is_hosts, aliases)
+                                                is_hosts, aliases, stamp)
 
 // A grant does not say which of its containers were sidecars. So one with a chosen id keeps the tenant if it
 // was alone or gave the VM its name. If none did, the tenant of each is unknown.
@@ -74,15 +77,21 @@ std::vector<Declaration> declarations_of_grants(const std::vector<json>& grants)
   std::ranges::sort(oldest_first, {}, &Grant::noted);
   std::vector<Declaration> declarations;
   for (const Grant& grant : oldest_first) {
+    const size_t first = declarations.size();
     if (grant.is_hosts) {
       declarations.push_back({subject::kHost, grant.tenant, true});
     } else if (grant.holders.empty()) {
       declarations.push_back({subject::kVm + grant.name, grant.tenant, !grant.has_stopped});
-    } else if (!grant.name.empty() || grant.tenant != grant.given) {  // the rest only marked namesakes
+    } else if (!grant.name.empty() || grant.tenant != grant.given) {
       convert_container(grant, declarations);
+    } else {  // a replica, which replaces no namesake
+      for (const std::string& holder : grant.holders) {
+        const std::string id = subject::of_holder(holder);
+        if (subject::is_unique(id)) declarations.push_back({id, grant.tenant});
+      }
     }
+    for (Declaration& each : std::span(declarations).subspan(first)) each.serial = grant.stamp;
   }
-  for (int64_t serial = 0; Declaration & each : declarations) each.serial = ++serial;
   return declarations;
 }
 

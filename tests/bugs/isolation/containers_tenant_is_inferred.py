@@ -35,14 +35,6 @@ def case(host):
     def start(name):
         host.podman_run("-d", f"--name={name}", command=["sleep", "600"])
 
-    def move(*change):
-        restarting_move.export(host, "moving")
-        host.stop_agent()
-        for folder in "/run/nearwire", "/var/lib/nearwire":
-            run(*change, folder)
-        host.start_agent()
-        restarting_move.restore(host)
-
     check, ctr = Steps(), Containers(host, "a", "b", plugins=[{"type": "nearwire"}])
     ctr.give_tenant_beside("debug", "a", "red"), ctr.give_tenant_beside("debug", "b", "blue")
     restart("a")
@@ -73,17 +65,16 @@ def case(host):
     run(NEARWIRE, "tenant", "set", "container/d", "red"), start("d"), podman("rename", "d", "old-d"), start("d")
     expect("a replacement beside a declared name", d="red", d_2="red")
     start("e"), give("e", "red"), podman("rename", "e", "old-e"), start("e")
-    expect("a new container that declares nothing", e="red", e_2="default")
+    expect("a replacement while its predecessor has the name", e="red", e_2="alone")
     podman("rm", "-fat0")
 
     start("moving"), give("moving", "red")
-    move("mount", "--mkdir", "-t", "tmpfs", "other")
-    expect("on the next host", moving="red")
-    give("moving", "blue")
-    move("umount", "--lazy")
-    expect("back on a host whose declaration differs", moving="alone")
+    restarting_move.export(host, "moving"), restarting_move.restore(host)
+    expect("restored", moving="red")
+    give("moving", "blue"), podman("rm", "-ft0", "moving"), restarting_move.restore(host)
+    expect("from a checkpoint that is older than the host's declaration", moving="alone")
     podman("restart", "-t0", "moving")
-    expect("and after a restart there", moving="alone")
+    expect("and after a restart", moving="blue")
     return check
 
 

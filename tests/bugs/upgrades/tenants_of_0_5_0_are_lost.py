@@ -23,6 +23,10 @@ STORED = r"""{"boot":"28e23151-8e06-423b-93bc-ab16214d87fb\n","grants":[
 {"aliases":[],"given":"","has_stopped":false,"holders":[],"is_hosts":true,"name":"host","noted":1326315464723,"stamp":1799548500044570,"tenant":"white"},
 {"aliases":[],"given":"","has_stopped":false,"holders":[],"is_hosts":false,"name":"plain","noted":1326292023047,"stamp":1799548500021127,"tenant":"black"},
 {"aliases":[],"given":"","has_stopped":true,"holders":[],"is_hosts":false,"name":"stopped","noted":1326308933018,"stamp":1799548500030937,"tenant":"grey"}]}"""
+# It wrote this for two containers that asked for the name web, of which the first was given red.
+REPLICAS = r"""{"boot":"28e23151-8e06-423b-93bc-ab16214d87fb\n","grants":[
+{"aliases":["web"],"given":"host-28e231518e06423b93bcab16214d87fb","has_stopped":false,"holders":["/run/containerd/runc/default:aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"],"is_hosts":false,"name":"web","noted":4278930622153,"stamp":1799551452659727,"tenant":"red"},
+{"aliases":[],"given":"host-28e231518e06423b93bcab16214d87fb","has_stopped":false,"holders":["/run/containerd/runc/default:bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb"],"is_hosts":false,"name":"","noted":4278930637907,"stamp":0,"tenant":"host-28e231518e06423b93bcab16214d87fb"}]}"""
 COPY, RECORDS = Path("/var/lib/nearwire/tenants.json"), Path("/run/nearwire/agent/state.json")
 EXPECTED = {"a": "red", "b": "blue", "c": "green", "debug": "default", "plain": "black", "stopped": "alone", "host": "white"}
 
@@ -55,6 +59,12 @@ def case(host):
         boot = Path("/proc/sys/kernel/random/boot_id").read_text()
         reboot(RECORDS, json.dumps(json.loads(STORED) | {"boot": boot, "version": 1, "saved": 1, "has_orders": True}))
         start_all("from the records")
+    reboot(COPY, REPLICAS)
+    for name in "a", "b", "c":
+        run(*host.ctr_words(name * 64, "-d", "--null-io", f"--with-ns=network:/run/netns/{name}", "--annotation=nearwire/name=web",
+                            command=["sleep", "600"]))
+    kinds = {name: kind_of(tenant) for name, tenant in containers.tenants().items()}
+    check("a replica and a newcomer", kinds, {"web": "red", "web-2": "default", "web-3": "alone"})
     return check
 
 
