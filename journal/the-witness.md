@@ -22,7 +22,8 @@ The witness is forked from the worker before that has threads, and gets each VM'
 | What of a partner on the same host? | Its socket is aborted and its VM marked, as in a sweep | A guest on rings may have to take a peer's reset for the end of a program, and only the mark tells a crash from that |
 | Is the VM off the network? | No packet reaches its links while the host pings it and sends keepalives in its name | Answers to pings miss a VM with a firewall. Pings alone [cut the stream of a VM on a macvlan link](bugs/witness_cuts_tail_of_vm_it_cannot_ping.md). Multicasts are left out, since the far end of a cut link still sends them |
 
-A reset at the end of the queue is taken only by a partner that has every byte. So it need not wait for the 1.1 s that undelivered bytes get. That matters, since a server's last reply is often still unacknowledged.
+A reset at the end of the queue is taken only by a partner that has every byte. So it is safe while the VM has a carrier. That matters, since a server's last reply is often still unacknowledged.
+A partner that lacked bytes was at first reset after 1.1 s, which [lost them in a cut](bugs/witness_cuts_tail_in_outsiders_cut.md).
 
 A hostile VM can leave sockets with numbers of its choice, and its host will send their resets past that VM's firewall. They carry only its registered addresses, and each must hit a connection's exact number.
 

@@ -9,6 +9,6 @@ from its own host. A stalled reader sends nothing either, once the probes of its
 
 **Fix.** While its pings fail, the host also sends keepalives from inside the VM, on eight closed sockets at a time. Any partner's answer ends the doubt.
 
-**What remains.** If every such partner is paused or cut off for that time as well, the VM looks crashed. The manual lists that among the fleet's limits.
+**Afterwards.** That left [a partner that is cut off](witness_cuts_tail_in_outsiders_cut.md). Its cure would have kept these bytes too. The keepalives stay, since a reset that the partner ignores may still close a firewall's entry, and one in place of a FIN is a wrong error.
 
 **Test.** `tests/bugs/crashes/witness_cuts_tail_of_vm_it_cannot_ping.py`

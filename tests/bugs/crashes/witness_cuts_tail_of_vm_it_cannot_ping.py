@@ -9,39 +9,26 @@ macvlan link, so its own host cannot ping it. The host takes it for crashed, and
 
 import time
 
-from rig.hosts import CONTROL, Host, Vm, need, run, sh
+from rig.hosts import CONTROL, run
+from scenarios.macvlan_server import Download
 
-SIZE = 200_000
-READ = """def read():
-    count = 0
-    while data := S['c'].recv(65536): count += len(data)
-    return count
-S['c'] = socket.socket(); S['c'].setsockopt(1, 8, 4096); S['c'].connect(('10.0.0.2', 7000))
-"""
+COUNT_RESETS = "table ip f { chain i { type filter hook input priority 0; tcp flags & rst != 0 counter; }; }"
 
 
 def case():
-    one, two = Host(1, peers=()), Host(2, start=False)
-    sh(f"ip -n {one.ns} address add 10.0.0.254/24 dev hub0")
-    reader, server = Vm("reader", two, "10.0.0.1"), Vm("server", one)
-    server.sh("ip link delete eth0")
-    sh(f"ip -n {one.ns} link add eth0 link hub0 netns {server.ns} type macvlan mode bridge")
-    server.sh("sysctl -q net.ipv6.conf.eth0.disable_ipv6=1"), server.sh("ip link set eth0 up"), server.gain("10.0.0.2")
-    server.process = server.program
-    server.add()
-    server("S.update(l=socket.create_server(('', 7000)))"), reader(READ)
-    server(f"c = S['l'].accept()[0]; c.setsockopt(1, 32, 1 << 20); c.sendall(bytes({SIZE}))\n")
+    download = Download()
+    download.reader.sh(f"nft '{COUNT_RESETS}'")
+    download.send()
     if CONTROL:
-        reader("background('c', read)")
+        download.read()
     time.sleep(7.5)  # the kernel's probes of the closed window are then over 6 s apart, and ARP is at rest
-    server.program.stdin.close()
-    need(server.program.wait() == 0, "the server failed")
+    download.end_server()
     time.sleep(2.5)
+    counter = download.reader.sh("nft list table ip f")
+    print("expected: no reset; came:", counter)
     if not CONTROL:
-        reader("background('c', read)")
-    got = (reader("outcome('c', 30)") or [None])[0]
-    print(f"expected: {SIZE} bytes; came: {got}")
-    return got == SIZE
+        download.read()
+    return download.is_whole() and "packets 0 " in counter
 
 
 run(case)

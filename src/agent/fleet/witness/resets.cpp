@@ -231,7 +231,7 @@ class Isolation {
 
   // Returns once it has lasted so long, or has ended. Only time in which the host has pinged counts.
   bool lasts(Time length) {
-    for (; pinged_for_ < length; pinged_for_ += kTick / 2) {
+    for (Time pinged_for{}; pinged_for < length; pinged_for += kTick / 2) {
       if (pings_.ping(steady_now()) || received() > received_) return false;
       ask_next_partners();
       std::this_thread::sleep_for(kTick / 2);
@@ -263,25 +263,21 @@ class Isolation {
   Territory territory_;
   Delivery pings_;
   const int64_t received_;
-  Time pinged_for_{};
 };
 
 void reset_in_turn(const DeadVm& vm) {
   reset_from(steady_now() + kUnheard, vm, vm.held);
   if (vm.closed.empty()) return;
   const int netns = vm.translator->netns();
-  Isolation isolation(vm);
-  if (!isolation.lasts(kUnheard)) return;
+  if (!Isolation(vm).lasts(kUnheard)) return;
   reset_from(steady_now(), vm, vm.ending);
   if (vm.delivering.empty()) return;
+  std::vector<Reset> resets = vm.delivering;
   if (sockets::has_running_link(netns) && sockets::has_carrier(netns) == true) {
-    // Only a partner that has every byte takes these.
-    std::vector<Reset> after_last_byte = vm.delivering;
-    for (Reset& reset : after_last_byte) reset.first = reset.last;
-    reset_from(steady_now(), vm, after_last_byte);
-    if (!isolation.lasts(kAskingThroughACut)) return;
+    // The silence may be the partner's, so only one that has every byte takes these.
+    for (Reset& reset : resets) reset.first = reset.last;
   }
-  reset_from(steady_now(), vm, vm.delivering);
+  reset_from(steady_now(), vm, resets);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 //   The dead VM's socket               Its reset leaves
 //   held by a program                  after kUnheard
 //   closed, and all bytes have arrived once the VM has got no packet for kUnheard
-//   closed, with bytes to deliver      the same if the VM has no carrier, or else after kAskingThroughACut
+//   closed, with bytes to deliver      the same, but with a carrier only for a partner that has them all
 //
 // Meanwhile its host pings it, and sends keepalives in its name. A VM that does get a packet has only exited,
 // and its kernel delivers what is left. A reset has a number that the dead socket vouches for, so it can end
