@@ -11,3 +11,5 @@ Its bytes are read, but after its exit the peer gets no end of file until the ag
 That needs two more descriptors and a new version of the messages, and only moves the moment: an agent that is frozen just after it has taken the socket out holds it too.
 
 **Test.** `tests/bugs/hand_back/agent_frozen_after_challenge_holds_socket_open.py`, an expected failure.
+
+**Since [the recall](../recall.md).** The challenge is gone. An agent that is frozen in the middle of a recall stalls the writer, who resets the connection after 5 s. The script shows that.

@@ -14,4 +14,4 @@ one place at a time, so there is never an older copy to go back to. Notes do not
 A connection is also lost if the VM's nftables are flushed between the kill and the successor's start, since the socket may then have acknowledged bytes that
 the note lacks. By the code, so is one whose VM is removed in those milliseconds. Each gives an error.
 
-**Test.** `tests/bugs/hand_back/agent_killed_in_hand_back_without_note.py`. `TakeOver.AGuardThatWasRemovedMeanwhileResetsBothEnds` shows the flush.
+**Test.** Its script [went with the hand-back](../recall-tests-of-hands.md).

@@ -10,4 +10,4 @@ The reader skipped the ring's bytes and got the later ones, with no error. 1e9fc
 **Fix.** The guest leaves the socket alone only if it has been disconnected, which empties its queue. `SO_PEERNAME` tells, since it still names the peer of a connection that has only ended.
 Dropping the socket always would pass this script too, but hung the reader in that other case.
 
-**Test.** `tests/bugs/hand_back/closed_socket_hides_failed_hand_back.py`.
+**Test.** Its script [went with the hand-back](../recall-tests-of-hands.md).

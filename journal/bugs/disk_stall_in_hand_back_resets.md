@@ -11,4 +11,4 @@ holders wait, and they give up. Only an error moves a note to the spare folder.
 **Fix.** The notes are in [the store](../one-store.md), which is in memory and outlives the supervisor. strace would stall that too, so the script now
 checks that no note is written in the state folder.
 
-**Test.** `tests/bugs/hand_back/disk_stall_in_hand_back_resets.py`
+**Test.** Its script [went with the hand-back](../recall-tests-of-hands.md).

@@ -14,4 +14,6 @@ file. Failing the `dup2` would keep the connection, but a program that does not 
 **An attempt.** Without the hand-back the script passes, but nothing then stops such a read. We also weighed asking `/proc` whether every other thread sleeps in an unrelated call.
 That cannot see a read which will restart after a signal's handler. Both trade an error for bytes out of order, so we kept neither. That harm is reasoned, and was not shown.
 
+**Fix.** [The recall](../recall.md). The unread bytes stay in the ring until they are read or recalled, so nothing is reset.
+
 **Test.** `tests/bugs/descriptors/dup2_among_threads_resets_without_agent.py`, which is expected to fail.

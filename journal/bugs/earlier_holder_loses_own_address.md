@@ -1,5 +1,7 @@
 # A holder outside Nearwire loses the socket's own address
 
+This was fixed by [the recall](../recall.md), and the rest of this entry is older. The recalled bytes draw a real reset, so the guest does not disconnect the socket.
+
 **Found by.** A model, while writing the manual of an earlier release.
 
 **How it showed.** After a peer's death on unread ring bytes, `getsockname` gives the wildcard.

@@ -8,7 +8,7 @@
 **Cause.** Only repair mode can put bytes in front of a socket's receive queue, and that needs the agent's privilege. The writer cannot send
 them again, since it may be idle, dead or past its FIN.
 
-**Fix.** None was found. The failure is visible and has no gap, and it no longer ends the connection for its other holders: the program gets
+**Before the recall.** No fix was found. The failure is visible and has no gap, and it no longer ends the connection for its other holders: the program gets
 a wrapper.
 
 An agent could hand every unread byte back as it stops, as a process that has taken the socket does. That was weighed and not built. It takes
@@ -21,4 +21,6 @@ stop, the script's `exec` took 0.1 s and read every byte. But a stop cannot beco
 [systemd and Kubernetes kill what stays behind](../restart-signal.md). A wait of some seconds would slow every stop beside a slow reader, and only move the fault.
 So an operator who wants no such reset drains the agent, and leaves it running until those programs have read their bytes or ended.
 
-**Test.** `tests/bugs/fork_and_exec/exec_outside_resets_after_agent_stops.py`. It is expected to fail.
+**Fix.** [The recall](../recall.md). An agent that stops in good order seals its channels and recalls their rings, so the kernel has the bytes.
+
+**Test.** `tests/bugs/fork_and_exec/exec_outside_resets_after_agent_stops.py`.

@@ -12,4 +12,6 @@ This bug is open.
 **Why it stays.** A parcel with no count would give the bytes both to the next program and to the parent that stays. The error is visible, and the other
 holders lose nothing.
 
+**Fix.** [The recall](../recall.md). The writer sends the bytes over TCP, so the holders share no count. [An idle writer](idle_writers_bytes_wait_for_agent.md) makes them late.
+
 **Test.** `tests/bugs/fork_and_exec/exec_without_marks_or_agent_fails.py`, which is expected to fail.

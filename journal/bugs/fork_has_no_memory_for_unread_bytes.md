@@ -6,6 +6,8 @@
 
 **Cause.** The child needs a copy of those bytes, since it may not map the pool.
 
-**Fix.** None, and the bug is open. Keeping room for the copy in advance would take as much from every program under such a limit.
+**Before the recall.** There was no fix. Keeping room for the copy in advance would take as much from every program under such a limit.
+
+**Fix.** [The recall](../recall.md). A fork copies no bytes.
 
 **Test.** `tests/bugs/fork_and_exec/fork_has_no_memory_for_unread_bytes.py`.

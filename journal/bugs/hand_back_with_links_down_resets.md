@@ -13,3 +13,5 @@ VM's network manager would see. Repair mode can also append to the queue of a co
 
 **A lead.** In a namespace with no link up, a transparent socket in repair mode could not connect. It could after `ip route add local PEER dev lo table default`, so IPv4 needs no device.
 That was not built into the agent. A worker that was killed just then would leave the route in the VM, so the note would have to record it.
+
+**Since [the recall](../recall.md).** Nothing is reset. The recalled bytes need the network, so the reader waits.

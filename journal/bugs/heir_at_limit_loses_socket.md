@@ -1,6 +1,6 @@
 # A wrapper needs more descriptors than its socket
 
-This bug is open.
+This was fixed by [the recall](../recall.md), and the rest of this entry is older. Only the socket itself is passed.
 
 **Found by.** A model, as a tester of [the fix for half-closed writers' heirs](half_closed_writers_heir_reads_reset.md).
 

@@ -14,4 +14,6 @@ that its client has sent. An error is the safer answer. `SOCK_CLOEXEC` or `EPOLL
 
 **An attempt.** Leaving out the reset, as for [a child's new registration](childs_new_registration_resets_with_agent_away.md), did not help: the connection was still reset.
 
+**Fix.** [The recall](../recall.md). The unread bytes stay in the ring until they are read or recalled, so nothing is reset. With no agent, [another holder may get them late](idle_writers_bytes_wait_for_agent.md).
+
 **Test.** `tests/bugs/epoll/heir_of_set_and_socket_resets_without_agent.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # An heir's pipe takes its lowest free number
 
-This bug is open.
+This was fixed by [the recall](../recall.md), and the rest of this entry is older. Only the socket itself is passed.
 
 **Found by.** A model, as a tester of [the fix](heir_near_limit_reads_reset.md) that brought it in.
 

@@ -9,4 +9,4 @@
 **Attempts.** None was built. The agent would have to stop every holder, and it cannot find a descriptor that is in flight. `TakeOver.AHolderGainsNothingFromRepairMode` checks what limits the harm:
 no packet gets out, and a socket that has been moved to another port is made deaf.
 
-**Test.** `tests/bugs/isolation/holder_uses_hand_backs_repair_mode.py`, an expected failure.
+**Test.** None. The fault and its script [went with the hand-back](../recall-tests-of-hands.md).

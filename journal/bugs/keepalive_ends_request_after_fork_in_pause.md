@@ -12,6 +12,8 @@ The agent reports stalls only for running rings, and a socket with no slot has n
 So each fork of a busy Redis would make many readers copy their bytes out of frozen rings. A fork now [does that for a short keepalive, or for old bytes](short_keepalive_ends_request_after_fork.md).
 The script turns keepalive on only after its fork, and still fails. By reading, so does a socket that leaves its slot for an `exec` or to be passed.
 
+**Fix.** [The recall](../recall.md). A fork leaves the ring alone, and the agent recalls a request that has stood still. It is then in flight, as on TCP.
+
 **Test.** `tests/bugs/sockets/keepalive_ends_request_after_fork_in_pause.py`. On plain TCP the connection outlasts the pause.
 
 **An attempt.** We had every fork resend the last byte of each unread ring, with keepalive or without, and the script passed. But a fork then also froze the ring of a healthy reader that had merely not read yet, and sent it a segment.

@@ -11,4 +11,4 @@ first store, and the index of cookies before it was filled. By the code, the res
 **Fix.** A page of zeros is valid as it is. The index counts only once it is whole, and a socket leaves the channel's list first. [The index](killed_spawn_leaves_half_an_index.md) and
 [the list](killed_spawn_leaves_stale_slot.md) have scripts of their own.
 
-**Test.** `tests/bugs/fork_and_exec/killed_spawn_mixes_saved_bytes.py`
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

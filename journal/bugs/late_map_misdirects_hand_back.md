@@ -12,4 +12,4 @@
 
 [Larger refills](late_map_misdirects_large_hand_back.md) are still open.
 
-**Test.** `tests/bugs/networks/late_map_misdirects_hand_back.py`
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

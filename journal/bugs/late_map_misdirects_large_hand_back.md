@@ -8,4 +8,4 @@ With 70,000 unread bytes, the error for a crashed host then took 2.6 s in one ru
 **Fix.** Every made-up segment but the last has 60,000 bytes, which no true peer's has. Crash detection now knows a rebuilt socket by that too.
 [A refill with an urgent byte](late_map_misdirects_urgent_hand_back.md) came later, and [that of a send queue](late_map_misdirects_refilled_send_queue.md) still uses `send`.
 
-**Test.** `tests/bugs/networks/late_map_misdirects_large_hand_back.py`, and `tests/fleet/test_crashes.py` for the crash.
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

@@ -1,6 +1,6 @@
 # A map that comes in a hand-back gives the send queue's bytes to the peer
 
-This bug is open.
+[The recall](../recall.md) has removed the hand-back, and this bug with it.
 
 **Found by.** A model, as what [the fix for urgent bytes](late_map_misdirects_urgent_hand_back.md) leaves.
 
@@ -15,4 +15,4 @@ The cure would put each hand-back with unacknowledged bytes through that code on
 
 **What is left to try.** The same map on newer kernels only, where the fault would then be gone.
 
-**Test.** `tests/bugs/networks/late_map_misdirects_refilled_send_queue.py` is expected to fail.
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

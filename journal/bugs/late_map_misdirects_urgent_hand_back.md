@@ -9,4 +9,4 @@
 **Fix.** While the machine has a socket map, those bytes come in made-up segments too, and the one that holds the urgent byte points to it.
 So there are as many segments as without it, and crash detection needs no change. [A send queue](late_map_misdirects_refilled_send_queue.md) is still refilled by `send`.
 
-**Test.** `tests/bugs/networks/late_map_misdirects_urgent_hand_back.py`, and `KeepsUrgentDataInAnySegment` in `tests/sockets/hand_back_test.cpp` for the byte's place.
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

@@ -21,4 +21,4 @@ For the second row we let the script's 900 passes take 300 s in place of 60. Wit
 
 **Cost.** An unanswered probe takes one page of the store. A peer whose firewall drops keepalives gets one every 30 s for as long as the connection is open and silent.
 
-**Test.** `tests/bugs/hand_back/long_outage_after_hand_back_hangs_reader.py`
+**Test.** Its script [went with the hand-back](../recall-tests-of-hands.md).

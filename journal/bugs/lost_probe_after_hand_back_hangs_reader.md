@@ -21,4 +21,4 @@ host answers before the first `send` returns, so as a rule nothing is queued. Th
 
 **A wrong start.** The script first passed on 0.4.0. A capture showed another keepalive from the agent, soon after its start.
 
-**Test.** `tests/bugs/hand_back/lost_probe_after_hand_back_hangs_reader.py`
+**Test.** Its script [went with the hand-back](../recall-tests-of-hands.md).

@@ -1,6 +1,6 @@
 # A writer that migrates with no proof can read a clean close as a reset
 
-This bug is open.
+This was fixed by [the recall](../recall.md), and the rest of this entry is older. The writer's bytes go over TCP as it departs, which needs nothing of the reader's socket.
 
 **Found by.** A model, which read it in the code.
 
@@ -12,4 +12,4 @@ reader then reads everything, and closes without a new byte. The writer reads `E
 **Why it stays.** [The last byte](../the-last-byte.md) cannot be taken once the memory may be parted. A departure that waited for the reader would let one VM
 keep another from leaving. No byte is lost.
 
-**Test.** `tests/bugs/migration/migration_beside_held_lock_reads_reset.py`, which is expected to fail.
+**Test.** `tests/bugs/migration/migration_beside_held_lock_reads_reset.py`.

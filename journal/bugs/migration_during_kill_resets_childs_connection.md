@@ -11,3 +11,5 @@
 design](../changing-hands.md). The parent has then told the writer that its bytes are safe, before the child exists.
 
 **Test.** `tests/bugs/migration/migration_during_kill_resets_childs_connection.py`.
+
+**Since [the recall](../recall.md).** It is open again. The killed parent's run is still open when the channel is sealed, so the child resets the connection.

@@ -6,7 +6,9 @@
 
 **Cause.** Only the kernel honours the option, and only the agent may put the bytes into its queue.
 
-**Fix.** None, and the bug is open. The guest would have to imitate each such option over its saved bytes, and its imitations were a
+**Before the recall.** There was no fix. The guest would have to imitate each such option over its saved bytes, and its imitations were a
 source of wrong answers.
+
+**Fix.** [The recall](../recall.md). The option needs no bytes put into the kernel's queue.
 
 **Test.** `tests/bugs/sockets/option_fails_while_agent_is_frozen.py`.

@@ -10,4 +10,6 @@ This bug is open. It is what remains of [a wider bug](epoll_for_errors_misses_de
 
 **Why it stays.** No fix was built. Each kind of outer wait would need that timer too.
 
+**Fix.** [The recall](../recall.md). A peer that is killed in a run sends a reset, which the kernel reports to every watch.
+
 **Test.** `tests/bugs/epoll/outer_wait_misses_death_with_agent_away.py`

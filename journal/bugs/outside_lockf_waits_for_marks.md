@@ -16,3 +16,5 @@ Each holder of a copy also has a mark of its own, so the last could seem able to
 and they would read them twice.
 
 **Test.** `tests/bugs/passing/outside_lockf_waits_for_marks.py`, which is expected to fail.
+
+**Since [the recall](../recall.md).** A sole holder leaves no mark. A socket that forked holders have shared still has one, and the script shows that.

@@ -10,4 +10,6 @@ This bug is open. It is what remains of [a wider bug](guest_holds_lowest_number_
 
 **Why it stays.** No fix was built.
 
+**Fix.** [The recall](../recall.md). A passed socket travels alone, so the guest opens nothing for it.
+
 **Test.** `tests/bugs/descriptors/passing_holds_lowest_numbers.py`

@@ -9,4 +9,4 @@
 **Fix.** A spare socket tells whether the call is bad, and a good one is made after the hand-back. Putting the old value back was the other way, but not every option can be read.
 An option that works only on a connected socket is still set first.
 
-**Test.** `tests/bugs/sockets/refused_option_is_set.py`.
+**Test.** None since [the recall](../recall-tests-of-sockets.md).

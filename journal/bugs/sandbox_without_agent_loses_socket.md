@@ -15,3 +15,5 @@ connections, or leave them running with no sandbox. Waiting for the agent withou
 **Test.** `tests/bugs/sandboxes/sandbox_without_agent_loses_socket.py`, which is expected to fail.
 
 **An attempt.** We let the call wait for the agent without a limit. It was still blocked after 30 s, and returned with every byte once the agent ran again. With a stopped agent it would never return, so we did not keep it.
+
+**Since [the recall](../recall.md).** Nothing is reset. The bytes come at their writer's next call.

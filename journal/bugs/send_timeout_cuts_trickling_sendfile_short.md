@@ -13,4 +13,6 @@ The kernel seems to follow a send that timed out after some bytes with another o
 **Fix.** After a timeout, a `sendfile` tries once more. It gets a new deadline if it has moved bytes since its last timeout, as the kernel's next send would.
 That alone was not enough: see [showing progress](../showing-progress.md).
 
+**Open again.** Since [the recall](../recall.md) a reader lends no room. The send buffer grows with the ring's bursts, and stays large when the reader slows down.
+
 **Test.** `tests/bugs/sockets/send_timeout_cuts_trickling_sendfile_short.py`

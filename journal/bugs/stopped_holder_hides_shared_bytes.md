@@ -1,5 +1,7 @@
 # A stopped holder hides the bytes that it shares
 
+This was fixed by [the recall](../recall.md), and the rest of this entry is older. Two holders share no bytes but the kernel's.
+
 **Found by.** A model, while writing the manual of an earlier release. Another wrote the script.
 
 **How it showed.** A child was stopped in a read of ring bytes that it shared with its parent, whose read then gave `EAGAIN`.

@@ -8,4 +8,6 @@
 
 **Fix.** See [showing progress](../showing-progress.md).
 
+**Open again.** Since [the recall](../recall.md) a reader lends no room. The send buffer grows with the ring's bursts, and stays large when the reader slows down.
+
 **Test.** `tests/bugs/sockets/writer_waits_long_for_steady_reader.py`.

@@ -11,6 +11,6 @@ file(GLOB sources CONFIGURE_DEPENDS broker/*.cpp channels/*.cpp common/*.cpp dae
 add_library(nearwire_agent STATIC ${sources})
 target_compile_definitions(nearwire_agent PRIVATE NEARWIRE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nearwire_agent
-  PUBLIC nearwire_assess nearwire_control nearwire_repair nearwire_fleet nearwire_placement nearwire_process
+  PUBLIC nearwire_assess nearwire_control nearwire_sockets nearwire_fleet nearwire_placement nearwire_process
   PRIVATE nearwire_backstop tomlplusplus::tomlplusplus PkgConfig::SODIUM PkgConfig::SYSTEMD)
 target_link_libraries(nearwire_parts INTERFACE nearwire_agent)

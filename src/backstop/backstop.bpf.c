@@ -96,9 +96,8 @@ enum {
   kStream = 1,
   kFileType = 0170000,  // S_IFMT
   kSocketType = 0140000,
-  kHeldOptions = 1 << 2 | 1 << 4,  // SOCK_URGINLINE and SOCK_LINGER
-  kIn32BitCall = 2,                // TS_COMPAT
-  kGuestsSize = 1 << 21            // more than its code has
+  kIn32BitCall = 2,      // TS_COMPAT
+  kGuestsSize = 1 << 21  // more than its code has
 };
 
 struct Entry {
@@ -280,10 +279,7 @@ static __always_inline int judge_transfer(struct socket* socket) {
   if (!is_unseen_call(task)) return 0;
   struct Entry* entry = entry_for(sk);
   const __u64 word = note_stranger(entry);
-  // A socket that CRIU has restored is new to the hook. But it has kept the options that go with unread
-  // bytes.
-  if (!word && !((sk->__sk_common.skc_flags & kHeldOptions) == kHeldOptions && is_surely_guest(task)))
-    return 0;
+  if (!word) return 0;
   if (can_be_made_again(task) && signal_guest(task)) {
     COUNT(calls_turned_back);
     return -kRestart;

@@ -18,7 +18,7 @@ struct Traffic {
 };
 using Names = std::pair<std::string, std::string>;
 
-// A count can fall, when a host loses its totals or a socket is handed back.
+// A count can fall, when a host loses its totals or a socket is restored.
 double rise(const json& before, const json& after, const char* key) {
   return std::max(after.at(key).get<double>() - (before.is_null() ? 0 : before.at(key).get<double>()), 0.0);
 }

@@ -192,9 +192,6 @@ std::vector<Check> checks_of_any_agent(const std::vector<std::filesystem::path>&
       {"bpf", kFailed, true, [=] { return check_bpf(folders); },
        "Use a kernel with CONFIG_BPF_SYSCALL, and let the agent's bpf calls through any seccomp filter or "
        "security module. Until then all connections use TCP."},
-      {"hand-back", kFailed, true, probe_hand_back,
-       "Run modprobe -a nf_tables nft_ct, on a kernel with CONFIG_NF_TABLES_IPV4, CONFIG_NF_TABLES_IPV6 and "
-       "CONFIG_NFT_CT."},
       {"descriptors", kWarning, false, check_descriptors,
        "Raise it with ulimit -Hn, or LimitNOFILE in the agent's unit."},
       {"mappings", kWarning, false,

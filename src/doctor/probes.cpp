@@ -8,8 +8,6 @@
 
 #include <future>
 
-#include "agent/repair/hand_back.hpp"
-#include "agent/repair/repair.hpp"
 #include "base/descriptor.hpp"
 #include "base/files.hpp"
 #include "sockets/diag.hpp"
@@ -22,6 +20,11 @@ namespace {
 using base::check;
 using base::Descriptor;
 
+sockets::Flow scratch_flow() {
+  const sockets::Endpoint both = sockets::Endpoint::parse("127.0.0.1:7");
+  return {both, both};
+}
+
 // Gives `use` a TCP socket that is connected to itself, on a thread with a network namespace of its own.
 void in_scratch_namespace(const std::function<void(int socket)>& use) {
   std::async(std::launch::async, [&] {
@@ -31,7 +34,7 @@ void in_scratch_namespace(const std::function<void(int socket)>& use) {
     std::string_view("lo").copy(loopback.ifr_name, IFNAMSIZ - 1);
     loopback.ifr_flags = IFF_UP;
     check(ioctl(tcp.get(), SIOCSIFFLAGS, &loopback), "cannot bring up a loopback interface");
-    const sockaddr_storage storage = sockets::Endpoint::parse("127.0.0.1:7").name(AF_INET);
+    const sockaddr_storage storage = scratch_flow().local.name(AF_INET);
     const auto* name = reinterpret_cast<const sockaddr*>(&storage);
     check(bind(tcp.get(), name, sizeof storage), "cannot bind to the loopback address");
     check(connect(tcp.get(), name, sizeof storage), "cannot connect over the loopback interface");
@@ -70,9 +73,9 @@ std::string probe_process_access() {
 }
 
 std::string probe_socket_reset() {
-  in_scratch_namespace([](int socket) {
+  in_scratch_namespace([](int /*socket*/) {
     sockets::Diag diag;
-    const auto found = diag.find(sockets::flow_of(socket));
+    const auto found = diag.find(scratch_flow());
     if (!found || diag.list().empty()) base::fail("sock_diag does not show TCP sockets");
     if (!diag.destroy(*found)) base::fail("sock_diag cannot reset a TCP socket");
   });
@@ -82,18 +85,10 @@ std::string probe_socket_reset() {
 std::string probe_bpf() {
   if (const int refusal = sockets::bpf_refusal())
     base::fail("BPF is refused: {}", std::generic_category().message(refusal));
-  in_scratch_namespace([](int socket) {
-    if (!sockets::read_sequences(sockets::flow_of(socket), 0)) base::fail("BPF does not find TCP sockets");
+  in_scratch_namespace([](int /*socket*/) {
+    if (!sockets::read_sequences(scratch_flow(), 0)) base::fail("BPF does not find TCP sockets");
   });
   return "BPF reads the sequence numbers that prove a pair";
-}
-
-std::string probe_hand_back() {
-  in_scratch_namespace([](int socket) {
-    sockets::hand_back(socket, "x");
-    if (sockets::query(socket, FIONREAD) != 1) base::fail("a byte that was handed back cannot be read");
-  });
-  return "TCP_REPAIR and nftables put bytes back into a socket";
 }
 
 }  // namespace nearwire::doctor

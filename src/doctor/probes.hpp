@@ -10,6 +10,5 @@ std::string probe_shared_memory();
 std::string probe_process_access();
 std::string probe_socket_reset();
 std::string probe_bpf();
-std::string probe_hand_back();
 
 }  // namespace nearwire::doctor

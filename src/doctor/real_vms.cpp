@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "agent/inside/pci.hpp"
+#include "agent/processes/process.hpp"
 #include "agent/serial/messages.hpp"
 #include "base/error.hpp"
 #include "control/client.hpp"
@@ -93,9 +94,9 @@ std::string check_lockdown() {
 }
 
 std::string check_inner_agent() {
-  for (const char* door : {wire::kAgentAddress, wire::kPartingAddress}) {
-    if (has_text("/proc/net/unix", fmt::format(" @{}\n", door)) && fs::exists("/run/nearwire-inside"))
-      return "running";
+  constexpr std::string_view kWords("\0agent\0inside\0", 14);
+  for (const agent::Located& each : agent::live_processes()) {
+    if (agent::Process(each.task).read("cmdline").find(kWords) != std::string::npos) return "running";
   }
   base::fail("`nearwire agent inside` is not running");
 }

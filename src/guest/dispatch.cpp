@@ -18,21 +18,20 @@
 #include "guest/process/confinement.hpp"
 #include "guest/process/exec.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/kernel_users.hpp"
 #include "guest/process/listening.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/taking.hpp"
 #include "guest/process/unseen_close.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/buffers.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/locks.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
 #include "guest/socket/other_file.hpp"
+#include "guest/socket/resetting.hpp"
 #include "guest/socket/splice.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -83,15 +82,11 @@ long with_socket(const Call& call) {
     });
     // Only now, since this may sleep, and another thread may then close the descriptor.
     if (*channel::single_threaded == 0) handle_agent_notices();
-    for (Call own = call;;) {
-      const long result = handle(socket, own);
-      // No later call would report an error that one of this call's steps has taken.
-      if (const long held = result > 0 && !may_follow_descriptors() ? take_held_error(socket) : 0)
-        return held;
-      if (result != kHandBackFirst) return result;
-      if (!try_to_pin_for_call(socket)) return static_cast<long>(-ENOBUFS);
-      own.arg[kArgument] = descriptor_for(socket, static_cast<int>(call.arg[kArgument]));
-    }
+    if (!begin_holding(socket)) return static_cast<long>(-ENOBUFS);
+    const long result = handle(socket, call);
+    // No later call would report an error that one of this call's steps has taken.
+    const long held = result > 0 && !may_follow_descriptors() ? take_held_error(socket) : 0;
+    return held != 0 ? held : result;
   });
 }
 
@@ -120,33 +115,18 @@ long set_option_or_repair(Socket& socket, const Call& call) {
   return set_socket_option(socket, call);
 }
 
-template <int kSeconds>
-void hand_back_for_splice(Socket& socket) {
-  HandBackPatience patience(kSeconds);
-  if (is_agent_there() && try_to_end_rings_and_save(socket)) try_hand_back(socket, patience);
-}
-
-// Without the hand-back it only waits longer, so that gets little patience.
-long splice_in(Socket& socket, const Call& call) {
-  return splice_into_socket(socket, call, hand_back_for_splice<1>);
-}
-
-long splice_out(Socket& socket, const Call& call) {
-  return splice_from_socket(socket, call, hand_back_for_splice<wire::kHandBackPatienceSeconds>);
-}
-
 long shut_down_with_edge(Socket& socket, const Call& call) {
   expect_new_edge(socket);
   return shut_down(socket, call);
 }
 
-long judge_direct_end(Socket& socket, const Call& call) {
+long judge_direct_end(Socket& socket, const Call& /*call*/) {
   learn_of_taken_error(socket);
   // A read of no bytes gives 0 too.
   const bool has_lost = has_unread_reset(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
   const long lost = has_lost ? take_unread_reset(socket.descriptor) : 0;
-  const long held =
-      socket.has(Fact::kHadEarlyCall) ? judge_early_read(socket, call) : take_held_error(socket);
+  if (socket.has(Fact::kHadEarlyCall)) settle_at_end(socket);
+  const long held = take_held_error(socket);
   return held != 0 ? held : lost;
 }
 
@@ -167,7 +147,7 @@ long epoll_control(const Call& call) {
   // Whoever waits on this set sees the kernel alone.
   if (kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
   give_set_to_kernel(static_cast<int>(call.arg[2]));
-  pay_hand_backs();
+  pay_hand_overs();
   return 0;
 }
 
@@ -197,13 +177,12 @@ long control_file(const Call& call) {
 
 long open_file(const Call& call) {
   const long result = make_descriptors(call);
-  if (result < 0 || pin_all_for_open(call, static_cast<int>(result))) return result;
-  sys(SYS_close, result);
-  return -ENOBUFS;
+  if (result >= 0) pin_all_for_open(call, static_cast<int>(result));
+  return result;
 }
 
 long use_file_system(const Call& call) {
-  if (!pin_all_for_mount(call)) return -ENOBUFS;
+  pin_all_for_mount(call);
   return call.number == SYS_mount ? kPass : make_descriptors(call);
 }
 
@@ -235,7 +214,7 @@ long submit_io(const Call& call) {
     keep_on_tcp(static_cast<int>(descriptor), Reason::kUnknownCall);
     give_set_to_kernel(static_cast<int>(descriptor));
   }
-  pay_hand_backs();
+  pay_hand_overs();
   return kPass;
 }
 
@@ -269,7 +248,7 @@ constexpr long kNewestKnownCall = 469;  // file_setattr, of Linux 6.17
 long pin_for_unknown_call(const Call& call) {
   keep_on_tcp(static_cast<int>(call.arg[0]), Reason::kUnknownCall);
   give_set_to_kernel(static_cast<int>(call.arg[0]));
-  pay_hand_backs();
+  pay_hand_overs();
   return kPass;
 }
 
@@ -312,9 +291,9 @@ constexpr Rule rule_for(long number) {
     case SYS_sendmmsg:
       return {When::kAnyDescriptors, on_socket_or<send_messages, attentively<send_rights>>};
     case SYS_sendfile:
-      return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_out, 1>>};
+      return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_from_socket, 1>>};
     case SYS_splice:
-      return {When::kFirstOrThirdHasWord, on_socket_or<splice_out, on_socket<splice_in, 2>>};
+      return {When::kFirstOrThirdHasWord, on_socket_or<splice_from_socket, on_socket<splice_into_socket, 2>>};
     case SYS_io_submit:
       return {When::kAnyDescriptors, submit_io};
 
@@ -460,17 +439,6 @@ bool applies(When when, const Call& call) {
   }
 }
 
-// For an idle child (socket/idle_child.hpp): whether the call is known to reach no connection or epoll set.
-bool is_harmless(const Call& call, const Rule& rule) {
-  if (call.number == SYS_close || call.number == SYS_fcntl) {
-    const Socket* socket = socket_at(call.arg[0]);
-    return file_at(call.arg[0]) == nullptr || (socket != nullptr && socket->is(State::kListening));
-  }
-  return rule.handle == open_file || rule.handle == change_signal_action || rule.handle == ask_about_cores ||
-         (rule.handle == end_process && !is_parent_resending()) ||
-         (call.number == SYS_prctl && !installs_filter(call));
-}
-
 }  // namespace
 
 bool intercepts(long number) {
@@ -489,7 +457,6 @@ long dispatch(const Call& call) {
     return dispatch_in_vfork_child(call);
   }
   if (!applies(rule.when, call)) return kPass;
-  if (is_idle_child.load() && !is_harmless(call, rule)) wake_from_idleness();
   return rule.handle(call);
 }
 

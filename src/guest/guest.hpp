@@ -35,9 +35,9 @@ long after_direct_wait(const Call& call, long result, Thread& thread);
 void pay_wakes(Thread& thread);
 
 // The front end makes fork, vfork and clone itself, between these. They are not called for a thread. The
-// child of a kVfork uses its parent's Thread. If the first is false, the call must fail with ENOMEM.
-[[nodiscard]] bool before_child(Child child);
-void after_child_in_parent(Child child, long result);
+// child of a kVfork uses its parent's Thread.
+void before_child(Child child);
+void after_child_in_parent(Child child);
 void after_fork_in_child();
 
 // Before the process, or a child that it is about to make, is cut off from its VM's network.
@@ -53,7 +53,7 @@ bool installs_filter(const Call& call);
 // Whether it has been given one. The guest then makes no system call of its own.
 bool is_sandboxed();
 
-// The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.
+// The socket is about to reach code that cannot see rings. Its unread bytes are recalled.
 void keep_on_tcp(int descriptor, wire::Reason reason);
 // keep_on_tcp for every socket of the process, now and later.
 void keep_process_on_tcp(wire::Reason reason);

@@ -10,8 +10,8 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/closing.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
 
@@ -131,7 +131,7 @@ void pin(int descriptor) {
   }
   keep_on_tcp(descriptor, Reason::kIoUring);
   give_set_to_kernel(descriptor);
-  pay_hand_backs();
+  pay_hand_overs();
 }
 
 // Null if the program has not mapped the queue, or has written nonsense in it.

@@ -23,7 +23,7 @@ constexpr uint8_t kHopLimit = 64;
 // A reset takes its sequence number from what was acknowledged. After a FIN, one that is behind by 1 still
 // counts.
 constexpr uint32_t kTooLittle = 2;
-constexpr uint32_t kLongAgo = 1U << 30;  // far more than a hand-back ever winds a socket back
+constexpr uint32_t kLongAgo = 1U << 30;  // far more than any window
 
 void append(Bytes& bytes, const void* data, size_t size) {
   bytes.resize(bytes.size() + size);

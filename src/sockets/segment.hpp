@@ -49,7 +49,7 @@ struct Steering {
 // Sends made-up TCP segments inside the network namespace that the constructing thread is in.
 class Injector {
  public:
-  // The packet mark of all that it sends, which lets them through a Guard.
+  // The packet mark of all that it sends.
   static constexpr uint32_t kMark = 0x4e570000;
 
   explicit Injector(int family);

@@ -36,7 +36,7 @@ inline constexpr uint32_t kUsualSegmentBytes = 1448;
 // the room left in them tells how many messages there were.
 double messages_in(const Amount& amount, uint32_t segment_bytes);
 
-// A hand-back rebuilds a socket, whose counters then start again.
+// CRIU rebuilds a socket, whose counters then start again.
 inline uint64_t rise(uint64_t before, uint64_t now) {
   return now >= before ? now - before : now;
 }

@@ -15,7 +15,6 @@
 namespace nearwire::test {
 namespace {
 
-using channel::Tenancy;
 using wire::Mailbox;
 
 class Adoption : public testing::Test {
@@ -28,6 +27,9 @@ class Adoption : public testing::Test {
   }
   [[nodiscard]] channel::Channel& memory() const { return *seat(connection.client).channel; }
   [[nodiscard]] nlohmann::json figure(const char* name) const { return host.agent.status().at(name); }
+
+  void leave_unread() const { write_to_ring(seat(connection.server), connection.server, "unread"); }
+  [[nodiscard]] bool has_been_recalled() const { return read_from_kernel(connection.client, 6) == "unread"; }
 
   uint32_t grow() {
     memory().header.starved.store(1);
@@ -83,23 +85,23 @@ TEST_F(Adoption, AKillOrAReloadSealsNothing) {
 
 TEST_F(Adoption, ADepartureSealsTheChannelsOfAGuestThatHasNotCalled) {
   host.replace_worker(SIGKILL);
-  seat(connection.client).incoming().tail.fetch_add(5);
+  leave_unread();
   guest.bell_rang();
   host.agent.depart("vm0");
   EXPECT_TRUE(seat(connection.client).sealed() && seat(connection.server).sealed());
-  EXPECT_TRUE(resets_on_close(connection.client) && guest.bell_rang());
+  EXPECT_TRUE(has_been_recalled() && guest.bell_rang());
 }
 
 // A door that closes shuts each waiting call in this direction, and then hears it.
 TEST_F(Adoption, AGuestWhoseCallWasCutShortIsNotTakenForDead) {
   host.replace_worker(SIGKILL);
-  seat(connection.client).incoming().tail.fetch_add(5);
+  leave_unread();
   guest.call_successor();
   shutdown(guest.session.get(), SHUT_WR);
   host.agent.depart("vm0");
   ASSERT_TRUE(eventually([&] { return memory().header.state.load() != 0; }));
   EXPECT_EQ(memory().header.state.load(), channel::Header::kSealed);
-  EXPECT_TRUE(resets_on_close(connection.client));
+  EXPECT_TRUE(has_been_recalled());
 }
 
 TEST_F(Adoption, AGuestWhoseBellCouldNotBeBorrowedIsPagedOnceItHasCalled) {
@@ -157,21 +159,20 @@ TEST_F(Adoption, APoolGrowsOnAndNoBlockInUseIsGrantedAgain) {
 }
 
 TEST_F(Adoption, ASlotOfWhichOneEndWasNeverToldIsGivenUp) {
-  seat(connection.server).tenancy().state.store(0);
+  seat(connection.server).end().hold.store(channel::Hold::kGranted);
   host.replace_worker(SIGKILL);
   EXPECT_FALSE(seat(connection.client).sealed()) << "the guest may yet find the message in its old session";
   guest.call_successor();
-  EXPECT_TRUE(
-      eventually([&] { return (seat(connection.server).tenancy().state.load() & Tenancy::kLeft) != 0; }));
+  EXPECT_TRUE(eventually([&] { return seat(connection.server).end().has_left(); }));
   EXPECT_TRUE(seat(connection.client).sealed());
 }
 
-TEST_F(Adoption, AReportOfUnreadBytesThatWasLostIsMadeUpFor) {
+TEST_F(Adoption, ARequestForARecallThatWasLostIsMadeUpFor) {
   host.replace_worker(SIGKILL);
-  seat(connection.client).incoming().tail.fetch_add(5 + channel::Tail::kSealed);
+  write_to_ring(seat(connection.server), connection.server, "");
+  seat(connection.client).incoming().tail.fetch_or(channel::Tail::kSealed);
   guest.call_successor();
-  EXPECT_TRUE(eventually([&] { return resets_on_close(connection.client); }));
-  EXPECT_FALSE(resets_on_close(connection.server));
+  EXPECT_TRUE(eventually([&] { return !resets_on_close(connection.server); }));
 }
 
 TEST_F(Adoption, AGuestThatHasLeftItsChannelsGetsNoSlotInThem) {
@@ -183,15 +184,16 @@ TEST_F(Adoption, AGuestThatHasLeftItsChannelsGetsNoSlotInThem) {
   EXPECT_TRUE(eventually([&] { return (old.header.state.load() & channel::Header::kSealed) != 0; }));
 }
 
-TEST_F(Adoption, AForgedLeaseCannotAimAResetAtAnotherSocket) {
+TEST_F(Adoption, AForgedLeaseCannotAimARecallAtAnotherSocket) {
   const Connection other = host.connect(0, 2);
-  Tenancy& tenancy = seat(connection.client).tenancy();
-  tenancy.descriptor.store(other.client.get());
-  tenancy.cookie = ScriptedGuest::offer_of(other.client).cookie;
+  channel::End& end = seat(connection.server).end();
+  end.descriptor.store(other.client.get());
+  end.cookie = ScriptedGuest::offer_of(other.client).cookie;
   host.replace_worker(SIGKILL);
-  seat(connection.client).incoming().tail.fetch_add(5);
+  leave_unread();
   host.agent.depart("vm0");
-  EXPECT_FALSE(resets_on_close(other.client));
+  ASSERT_EQ(send(other.client.get(), "own", 3, MSG_NOSIGNAL), 3);
+  EXPECT_EQ(read_from_kernel(other.server, 3), "own");
 }
 
 TEST_F(Adoption, AllOfALeases64BitsOfProofCount) {
@@ -202,7 +204,7 @@ TEST_F(Adoption, AllOfALeases64BitsOfProofCount) {
   for (int bit = 0; bit < 64; ++bit) {
     signer.write(*own, 1, 0, lease);
     ASSERT_EQ(signer.read(*own, 1, 0).ends[0].cookie, lease.ends[0].cookie);
-    own->tenancy(0, 0).proof ^= uint64_t{1} << bit;
+    own->end(0, 0).proof ^= uint64_t{1} << bit;
     EXPECT_EQ(signer.read(*own, 1, 0).ends[0].cookie, agent::kNoCookie) << bit;
   }
 }

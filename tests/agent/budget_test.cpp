@@ -197,8 +197,8 @@ TEST_F(Budget, ASurvivorKeepsOnlyItsUnreadBytes) {
 }
 
 TEST_F(Budget, AChannelWithNoConnectionIsDropped) {
-  client_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
-  server_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
+  client_seat().end().hold.store(channel::Hold::kLeft);
+  server_seat().end().hold.store(channel::Hold::kLeft);
   EXPECT_TRUE(eventually([&] { return client.has_notice(wire::Mailbox::kSeals); }, kLongerThanPromised));
   EXPECT_EQ(granted(), 0);
 }

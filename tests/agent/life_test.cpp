@@ -44,7 +44,7 @@ World after(World world, Event event, const Step& step) {
     if (effect == kOpenDoor) world.may_have_sessions = true;
     if (effect == kDismiss) world.has_seals_under_way |= std::exchange(world.may_have_sessions, false);
     if (effect == kSealOrphans) world.is_searching = true;
-    if (effect == kCancelDeparture || effect == kRollBack) world.is_awaited = false;
+    if (effect == kCancelDeparture || effect == kRollBack || effect == kTimeOut) world.is_awaited = false;
     if (effect == kLetGo) world.has_namespace = false;
     EXPECT_FALSE(effect == kOpenDoor && world.is_searching) << "a search would seal its new channels";
     if (effect != kConfirmDeparture) continue;

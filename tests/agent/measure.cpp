@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "scripted_guest.hpp"
+#include "runs.hpp"
 
 namespace nearwire::test {
 namespace {
@@ -50,7 +50,8 @@ void measure(const char* what, size_t count, int repeats, bool with_unread) {
     const double start = cpu();
     const double pairing = milliseconds_of([&] { pair_all(client, server, connections, repeats); });
     const double paired = cpu();
-    for (const auto& [token, seat] : client.seats) seat.incoming().tail.fetch_add(with_unread ? 1 : 0);
+    for (const Connection& each : std::span(connections).first(with_unread ? count : 0))
+      write_to_ring(server.seats.at(each.server.get()), each.server, "x");
     const double sealing = milliseconds_of([&] { host.agent.depart("vm1"); });
     fmt::print("{}: pairing {:.0f} ms ({:.0f} ms of the agent's CPU), departure {:.2f} ms\n", what, pairing,
                paired - start, sealing);

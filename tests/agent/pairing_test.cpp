@@ -11,7 +11,6 @@
 namespace nearwire::test {
 namespace {
 
-using channel::Tenancy;
 using wire::Offer;
 using wire::Reason;
 
@@ -33,8 +32,8 @@ TEST_F(Pairing, TwoEndsGetOppositeSidesOfOneSlot) {
   EXPECT_EQ(client_seat().attach.channel, server_seat().attach.channel);
   EXPECT_EQ(client_seat().attach.slot, server_seat().attach.slot);
   EXPECT_NE(client_seat().attach.side, server_seat().attach.side);
-  EXPECT_EQ(client_seat().tenancy().cookie, ScriptedGuest::offer_of(connection.client).cookie);
-  EXPECT_EQ(server_seat().tenancy().descriptor.load(), connection.server.get());
+  EXPECT_EQ(client_seat().end().cookie, ScriptedGuest::offer_of(connection.client).cookie);
+  EXPECT_EQ(server_seat().end().descriptor.load(), connection.server.get());
   EXPECT_EQ(host.total("shm_connections"), 1);
   EXPECT_EQ(host.total("paired_connections"), 1);
 }
@@ -78,11 +77,11 @@ TEST_F(Pairing, ConnectionsShareAChannelUnlessLanesDifferOrItIsFull) {
 TEST_F(Pairing, ASlotIsReusedOnlyWhenBothEndsHaveLeft) {
   ASSERT_TRUE(pair(client, server, connection));
   const auto first = std::pair(client_seat(), server_seat());
-  first.first.tenancy().state.fetch_or(Tenancy::kLeft);
+  first.first.end().hold.store(channel::Hold::kLeft);
   ASSERT_TRUE(pair(client, server, connection));
   EXPECT_EQ(client_seat().attach.slot, 1);
   first.second.incoming().tail.store(channel::Tail::kSealed);
-  first.second.tenancy().state.fetch_or(Tenancy::kLeft);
+  first.second.end().hold.store(channel::Hold::kLeft);
   ASSERT_TRUE(pair(client, server, connection));
   EXPECT_EQ(client_seat().attach.slot, 0);
   EXPECT_FALSE(server_seat().sealed());

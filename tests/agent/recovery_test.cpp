@@ -39,12 +39,12 @@ class Recovery : public TwoGuests {
 };
 
 TEST_F(Recovery, FromAKill) {
-  leave_unread(5);
+  leave_unread();
   client.mailbox->totals[0].ring_bytes.store(10);
   EXPECT_EQ(host.total("shm_bytes"), 10);
   client.mailbox->totals[0].ring_bytes.store(15);
   host.replace_worker(SIGKILL);
-  EXPECT_TRUE(resets_on_close(connection.client));
+  EXPECT_TRUE(has_been_recalled());
   expect_recovered();
   EXPECT_EQ(host.total("shm_bytes"), 15);
 }
@@ -130,6 +130,38 @@ TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
   EXPECT_THROW(host.agent.depart("vm0"), std::runtime_error);
   foreign.reset();
   EXPECT_NO_THROW(host.agent.depart("vm0"));
+}
+
+TEST_F(Recovery, ALeaseThatThisAgentHasNotSignedCannotAimARecall) {
+  const agent::ChannelName name{channel::kLayoutVersion, 1, {getpid(), getpid()}, {}, 0};
+  const auto memory = agent::map_file<channel::Channel>(agent::make_channel_memfd(name).get());
+  memory->header.block_limit.store(1);
+  memory->free_chunks[0].store(1);
+  const ScriptedGuest::Seat forged{memory.get(), {}};
+  const Connection other = host.connect(0, 2);
+  write_to_ring(forged, other.client, "forged");
+  forged.end().descriptor.store(other.client.get());
+  forged.end().cookie = ScriptedGuest::offer_of(other.client).cookie;
+  host.replace_worker(SIGKILL);
+  host.agent.depart("vm0");
+  EXPECT_TRUE(forged.sealed());
+  EXPECT_EQ(read_from_kernel(other.server, 0), "");
+}
+
+TEST_F(Recovery, OneThatItsOwnAgentHasSealedDoesNot) {
+  const agent::ChannelName name{channel::kLayoutVersion - 1, 1, {getpid(), getpid()}, {}, 0};
+  const base::Descriptor memfd(memfd_create(name.text().c_str(), MFD_CLOEXEC));
+  const auto foreign = agent::map_file<channel::Channel>(memfd.get());
+  agent::mark_sealed("/proc/self/fd/" + std::to_string(memfd.get()));
+  host.replace_worker(SIGKILL);
+  EXPECT_NO_THROW(host.agent.depart("vm0"));
+}
+
+TEST_F(Recovery, FromAHandBackThatRelease050LeftUnfinished) {
+  create_directory(folder / "live/hand-backs");
+  std::ofstream(folder / "live/hand-backs/v3-1-1") << "the note";
+  host.replace_worker(SIGKILL);
+  expect_recovered();
 }
 
 TEST_F(Recovery, AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound) {

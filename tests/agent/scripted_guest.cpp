@@ -58,6 +58,13 @@ bool eventually(const std::function<bool()>& condition, std::chrono::seconds pat
   return lab::wait_until(patience, condition);
 }
 
+Descriptor dial_agent(const Descriptor& netns) {
+  Descriptor socket = socket_in(netns, AF_UNIX, SOCK_SEQPACKET);
+  const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
+  check(connect(socket.get(), address.get(), address.size()), "calling the agent");
+  return socket;
+}
+
 OneHost::OneHost(const std::string& budget, int vms)
     : lab(lab::up(one_host(budget, vms), fmt::format("agent{}", getpid()))),
       agent(lab.agent_folder(lab::Host{0})) {
@@ -115,9 +122,7 @@ ScriptedGuest::ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version)
 }
 
 void ScriptedGuest::call(uint32_t wire_version, bool keeps_channels) {
-  session = socket_in(netns_, AF_UNIX, SOCK_SEQPACKET);
-  const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
-  check(connect(session.get(), address.get(), address.size()), "calling the agent");
+  session = dial_agent(netns_);
   mailbox->notices.store(0);
   if (!keeps_channels) seats.clear();
   refusals.clear();
@@ -159,7 +164,7 @@ void ScriptedGuest::attend() {
                         .channel = message.grant.channel});
     } else if (message.type == wire::Type::kAttach) {
       const Seat seat{channels.at(message.attach.channel).get(), message.attach};
-      seat.tenancy().state.fetch_or(channel::Tenancy::kAttached);
+      seat.end().hold.store(channel::Hold::kAttached);
       seats.insert_or_assign(message.attach.token, seat);
     } else if (message.type == wire::Type::kFar) {
       far_addresses.insert(message.far.address_hash);

@@ -23,6 +23,8 @@ namespace nearwire::test {
 bool eventually(const std::function<bool()>& condition,
                 std::chrono::seconds patience = std::chrono::seconds(10));
 
+base::Descriptor dial_agent(const base::Descriptor& netns);
+
 struct Connection {
   base::Descriptor client;
   base::Descriptor server;
@@ -39,6 +41,11 @@ class OneHost {
   [[nodiscard]] Connection connect(int client_vm, int server_vm, const std::string& address = {}) const;
   [[nodiscard]] control::VmSpec spec(int vm) const;
   [[nodiscard]] uint64_t total(const char* key) const { return agent.status().at("totals").at(key); }
+  // As the only message on a connection of its own.
+  template <typename Message>
+  void send_alone(int vm, const Message& message) const {
+    base::send_message(dial_agent(netns(vm)).get(), std::as_bytes(std::span(&message, 1)), {});
+  }
   // Sends the worker a signal, and waits for its successor.
   void replace_worker(int signal) const;
 
@@ -56,7 +63,10 @@ class ScriptedGuest {
     wire::Attach attach;
 
     [[nodiscard]] channel::Ring& incoming() const { return channel->slots[attach.slot].ring[attach.side]; }
-    [[nodiscard]] channel::Tenancy& tenancy() const { return channel->tenancy(attach.slot, attach.side); }
+    [[nodiscard]] channel::Ring& outgoing() const {
+      return channel->slots[attach.slot].ring[1 - attach.side];
+    }
+    [[nodiscard]] channel::End& end() const { return channel->end(attach.slot, attach.side); }
     [[nodiscard]] bool sealed() const { return channel::Tail{incoming().tail.load()}.sealed(); }
   };
 

@@ -8,7 +8,6 @@ namespace nearwire::test {
 namespace {
 
 using channel::Header;
-using channel::Tenancy;
 using wire::Mailbox;
 
 class Sealing : public TwoGuests {
@@ -58,54 +57,21 @@ TEST_F(Sealing, ASleeperIsWoken) {
   EXPECT_TRUE(sleeper.get());
 }
 
-TEST_F(Sealing, OnlyAReaderWithUnreadBytesGetsLinger) {
-  leave_unread(5);
-  host.agent.depart("vm0");
-  EXPECT_TRUE(resets_on_close(connection.client));
-  EXPECT_EQ(client_seat().tenancy().state.load(),
-            Tenancy::kAttached | Tenancy::kLingerBegun | Tenancy::kLingerWanted | Tenancy::kLingerDone);
-  EXPECT_FALSE(resets_on_close(connection.server));
-}
-
-TEST_F(Sealing, APeerCannotAimLingerAtAnotherSocket) {
-  const Connection other = host.connect(0, 2);
-  leave_unread(5);
-  client_seat().tenancy().descriptor.store(other.client.get());
-  client_seat().tenancy().cookie = ScriptedGuest::offer_of(other.client).cookie;
+TEST_F(Sealing, APeerCannotAimARecallAtAnotherSocket) {
+  const Connection other = host.connect(1, 2);
+  leave_unread();
+  server_seat().end().descriptor.store(other.client.get());
+  server_seat().end().cookie = ScriptedGuest::offer_of(other.client).cookie;
   host.agent.depart("vm1");
-  EXPECT_FALSE(resets_on_close(other.client));
-}
-
-TEST_F(Sealing, AGuestsOwnSealGetsItsPeerLinger) {
-  leave_unread(5);
-  client_seat().incoming().tail.fetch_or(channel::Tail::kSealed);
-  const wire::Attach& seat = server_seat().attach;
-  server.send(wire::Unread{.side = seat.side, .slot = seat.slot, .channel = seat.channel});
-  EXPECT_TRUE(eventually([&] { return resets_on_close(connection.client); }));
-}
-
-// The reader waits for the first time alone, and then puts its program's options back.
-TEST_F(Sealing, LingerIsSetOnlyOnce) {
-  leave_unread(5);
-  client_seat().tenancy().state.fetch_or(Tenancy::kLingerBegun | Tenancy::kLingerDone);
-  host.agent.depart("vm0");
-  EXPECT_FALSE(resets_on_close(connection.client));
-}
-
-// The state that a slow agent finds once it has the socket, less the kLeft that would keep it from starting.
-TEST_F(Sealing, LingerIsUndoneForAReaderThatDrainedMeanwhile) {
-  leave_unread(5);
-  client_seat().tenancy().state.fetch_or(Tenancy::kDrained);
-  host.agent.depart("vm0");
-  EXPECT_NE(client_seat().tenancy().state.load() & Tenancy::kLingerDone, 0U);
-  EXPECT_FALSE(resets_on_close(connection.client));
+  ASSERT_EQ(send(other.client.get(), "own", 3, MSG_NOSIGNAL), 3);
+  EXPECT_EQ(read_from_kernel(other.server, 3), "own");
 }
 
 class EndedChannel : public Sealing {
  protected:
   void SetUp() override {
     Sealing::SetUp();
-    leave_unread(5);
+    leave_unread();
     server.session.reset();
     ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
     ASSERT_GT(granted(), 0);
@@ -115,7 +81,7 @@ class EndedChannel : public Sealing {
 };
 
 TEST_F(EndedChannel, StaysInTheBudgetUntilItsReaderLeaves) {
-  client_seat().tenancy().state.fetch_or(Tenancy::kLeft);
+  client_seat().end().hold.store(channel::Hold::kLeft);
   EXPECT_TRUE(eventually([&] { return granted() == 0; }));
 }
 

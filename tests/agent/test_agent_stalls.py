@@ -132,7 +132,7 @@ print(connection.recv(7, socket.MSG_WAITALL).decode())
 """
 
 
-def test_a_writer_that_forks_after_a_seal_without_proof_repeats_no_byte(lab):
+def test_a_writer_that_forks_after_leaving_a_locked_reader_repeats_no_byte(lab):
     reader = lab.serve("vm0", PORT, PYTHON, "-c", READ_LATER, PORT, stdin=subprocess.PIPE)
     writer = lab.start("vm1", PYTHON, "-c", FORK_LATER, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     leave_unread(lab, reader, writer)
@@ -156,18 +156,21 @@ except OSError as error:
 
 
 @pytest.mark.parametrize("answers, outcome", [(True, "b'!' b''"), (False, "ConnectionResetError")])
-def test_an_answer_makes_up_for_a_seal_without_proof(make_lab, answers, outcome):
-    """The agent can borrow no socket, so the reader's has no reset-on-close when the writer migrates."""
+def test_a_writer_makes_up_for_an_agent_that_can_borrow_no_socket(make_lab, answers, outcome):
+    """Its own VM cannot depart meanwhile. Its reader's can."""
     lab = make_lab(2, 2)
     program = HOLD_UNREAD + "input()\nconnection.recv(6)\nconnection.send(b'!')"
     reader = lab.serve("vm0", PORT, PYTHON, "-c", program, PORT, stdin=subprocess.PIPE)
     writer = lab.start("vm1", PYTHON, "-c", READ_TO_END, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     leave_unread(lab, reader, writer)
     replace_both_processes(lab, preexec_fn=forbid_pidfd_getfd)
-    lab.migrate("vm1", "host1")
+    assert "It stays here" in lab.cli("lab", "migrate", "vm1", "host1", check=False).stderr
+    lab.migrate("vm0", "host1")
+    print(file=writer.stdin, flush=True)
+    listing = ["ss", "-Htn", "state", "established"]
+    wait_until(lambda: lab.run("vm0", *listing, plain=True).stdout.split()[0] == "6", "the writer's recall")
     print(file=reader.stdin, flush=True) if answers else reader.kill()
     reader.wait()
-    print(file=writer.stdin, flush=True)
     assert writer.finish().strip() == outcome
 
 
@@ -238,7 +241,7 @@ os.execve("/usr/bin/head", ["head", "-c", "6"], {})
 
 
 @pytest.mark.parametrize("is_worker_new", [False, True])
-def test_a_hand_back_needs_no_state_folder(lab, is_worker_new):
+def test_a_recall_needs_no_state_folder(lab, is_worker_new):
     reader = lab.serve("vm0", PORT, PYTHON, "-c", HAND_OVER, PORT, stdin=subprocess.PIPE)
     writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
     leave_unread(lab, reader, writer)

@@ -6,16 +6,9 @@
 
 #include <future>
 
-#include "scripted_guest.hpp"
+#include "runs.hpp"
 
 namespace nearwire::test {
-
-inline bool resets_on_close(const base::Descriptor& socket) {
-  linger value{};
-  socklen_t size = sizeof value;
-  return getsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &value, &size) == 0 && value.l_onoff != 0 &&
-         value.l_linger == 0;
-}
 
 // A connection from a guest in vm0 to one in vm1, not yet offered.
 class TwoGuests : public testing::Test {
@@ -32,8 +25,15 @@ class TwoGuests : public testing::Test {
     return eventually([&] { return host.agent.status().at("offers") == count; });
   }
 
-  // As if the server had written so many bytes to the client.
-  void leave_unread(uint32_t bytes) const { client_seat().incoming().tail.fetch_add(bytes); }
+  // The server writes to the client.
+  void leave_unread(std::string_view bytes = "unread") const {
+    write_to_ring(server_seat(), connection.server, bytes);
+  }
+  // Waits for that.
+  [[nodiscard]] bool has_been_recalled() const {
+    return read_from_kernel(connection.client, 6) == "unread" &&
+           eventually([&] { return !resets_on_close(connection.server); });
+  }
 
   // A reader asleep on the ring. The result says whether it was woken.
   static std::future<bool> sleep_on(channel::Ring& ring) {

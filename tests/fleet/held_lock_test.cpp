@@ -1,5 +1,6 @@
 // Sweeps while a program holds a socket's lock. Before Linux 6.9 that stops sock_diag for the whole machine,
 // so ctest runs these on Debian's kernel too.
+#include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/mman.h>

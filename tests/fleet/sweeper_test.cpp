@@ -11,7 +11,6 @@
 #include "../sockets/connection.hpp"
 #include "agent/fleet/check/territory.hpp"
 #include "agent/fleet/transport.hpp"
-#include "agent/repair/hand_back.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "protocol/wire/crash_mark.hpp"
@@ -272,26 +271,6 @@ TEST_F(Sweeps, ASocketThatALostPeersListingMissesIsFoundByTheNext) {
   const sockets::Connection late(sockets::kFamilies[0]);
   sweep_for(5s);
   EXPECT_GT(reset, before);
-}
-
-TEST_F(Sweeps, ARebuiltSocketsUrgentByteIsNoSignOfLife) {
-  for (const int shut_ends : {0, 1, 2, 3}) {
-    start_vm(1);
-    const sockets::Connection& connection = connections[0];
-    ASSERT_EQ(send(connection.client, "b!", 2, MSG_OOB), 2);
-    if ((shut_ends & 1) != 0) shutdown(connection.client, SHUT_WR);
-    if (shut_ends == 2) shutdown(connection.server, SHUT_WR);
-    std::this_thread::sleep_for(100ms);
-    deafen(connection.client);
-    if (shut_ends == 3) shutdown(connection.server, SHUT_WR);
-    std::this_thread::sleep_for(100ms);
-    ruling = lost_since(steady_now() - 50ms);
-    sockets::hand_back(connection.server, "a");
-    deafen(connection.server);  // to the question that its peer, in the same VM, is made to ask
-    for (const Time limit = steady_now() + 3s; reset == 0 && sweep(limit);) {
-    }
-    EXPECT_GT(reset, 0) << shut_ends;
-  }
 }
 
 TEST_F(Sweeps, APeerThatSentItsBytesAndItsFinInOneSegmentHasBeenHeard) {

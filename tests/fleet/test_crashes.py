@@ -1,7 +1,5 @@
 """Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
 
-import contextlib
-import ctypes
 import fcntl
 import json
 import os
@@ -348,22 +346,8 @@ def heir_of_a_far_writer(lab, more=0):
     return heir
 
 
-@contextlib.contextmanager
-def socket_map():
-    """While the machine has one, a hand-back's bytes come in made-up segments."""
-    bpf, create, sockmap = 321, 0, 15
-    descriptor = ctypes.CDLL(None).syscall(bpf, create, (ctypes.c_uint32 * 4)(sockmap, 4, 4, 1), 16)
-    assert descriptor >= 0
-    yield
-    os.close(descriptor)
-
-
-def test_a_hand_back_in_several_segments_is_no_sign_of_life(make_lab):
-    with socket_map():
-        test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab, more=70_000)
-
-
-def test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab, more=0):
+@pytest.mark.parametrize("more", [0, 70_000])
+def test_an_heir_gets_the_unread_bytes_and_then_hears_of_a_hosts_crash(make_lab, more):
     lab = make_lab(2, 2)
     heir = heir_of_a_far_writer(lab, more)
     since = act(lab, "crash", "host1")
@@ -373,7 +357,7 @@ def test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab, more=0):
     assert "unread" in heir.output()
 
 
-def test_a_hand_back_does_not_hide_a_crash_that_its_agent_missed(make_lab):
+def test_an_heir_hears_of_a_crash_that_its_agent_missed(make_lab):
     lab = make_lab(2, 2)
     heir = heir_of_a_far_writer(lab)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]

@@ -9,19 +9,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const agent::Request request = agent::parse_request(std::as_bytes(std::span(data, size)), descriptors);
     if (std::holds_alternative<agent::Malformed>(request)) continue;
     if (std::holds_alternative<agent::Unknown>(request)) continue;  // it has no fields, and is ignored
-    const bool carries_two = std::holds_alternative<wire::Hello>(request) ||
-                             std::holds_alternative<wire::HandBack>(request) ||
-                             std::holds_alternative<wire::Taken>(request);
+    const bool carries_two = std::holds_alternative<wire::Hello>(request);
     require(descriptors == (carries_two ? 2 : 0), "a message has the descriptors of its type");
     if (const auto* mapped = std::get_if<wire::Mapped>(&request))
       require(mapped->side < 2, "a side is 0 or 1");
     if (const auto* offer = std::get_if<wire::Offer>(&request))
       require(offer->descriptor >= 0, "a descriptor exists");
-    if (const auto* unread = std::get_if<wire::Unread>(&request)) {
-      require(
-          unread->side < 2 && (unread->slot < channel::kSlots || unread->slot == wire::Unread::kEverySlot),
-          "a side exists, and a slot exists or stands for all");
-    }
+    if (const auto* recall = std::get_if<wire::Recall>(&request))
+      require(recall->side < 2 && recall->slot < channel::kSlots, "a side and a slot exist");
     if (const auto* widen = std::get_if<wire::Widen>(&request))
       require(widen->side < 2 && widen->slot < channel::kSlots, "a side and a slot exist");
     if (const auto* probe = std::get_if<wire::Probe>(&request))

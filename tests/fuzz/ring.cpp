@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/channel/recall.hpp"
 #include "protocol/channel/writer.hpp"
 #include "require.hpp"
 
@@ -34,7 +34,7 @@ void scribble() {
   Ring& ring = channel->slots[0].ring[input->ConsumeBool() ? 1 : 0];
   const auto small = [] { return input->ConsumeIntegral<uint16_t>(); };
   const auto link = [&] { return input->ConsumeBool() ? static_cast<uint16_t>(draw_chunk()) : small(); };
-  switch (input->ConsumeIntegralInRange(0, 6)) {
+  switch (input->ConsumeIntegralInRange(0, 8)) {
     case 0:
       return ring.tail.store(input->ConsumeIntegral<uint64_t>());
     case 1: {
@@ -50,6 +50,10 @@ void scribble() {
       return ring.consumed.store(input->ConsumeIntegral<uint32_t>());
     case 4:
       return ring.tcp_taken.store(small());
+    case 6:
+      return channel->end(0, 1).run_word.store(input->ConsumeIntegral<uint8_t>());
+    case 7:
+      return channel->end(0, 1).given.store(input->ConsumeIntegral<uint32_t>());
     case 5:
       return channel->header.block_limit.store(input->ConsumeIntegral<uint32_t>());
     default:
@@ -92,6 +96,34 @@ bool read(Reader& reader) {
   return true;
 }
 
+// A kernel that takes any part of what it is given.
+struct Socket {
+  [[nodiscard]] std::optional<uint32_t> given() const { return total; }
+  long send(std::span<iovec> pieces) {
+    uint32_t offered = 0;
+    for (const iovec& piece : pieces) {
+      require_in_pool(static_cast<const unsigned char*>(piece.iov_base), piece.iov_len);
+      offered += piece.iov_len;
+    }
+    const uint32_t taken = offered - input->ConsumeIntegralInRange<uint32_t>(0, offered);
+    total += taken;
+    require(total <= sizeof channel->pool, "a recall sends no more than the pool holds");
+    return taken;
+  }
+  static bool is_locked_by_agent() { return input->ConsumeBool(); }
+  static void push() {}
+  static void reset() {}
+  static void restore_linger() {}
+
+  uint32_t total = 0;
+};
+
+void recall_ring(Ring& ring) {
+  Socket socket;
+  recall(view, ring, channel->end(0, 1), input->ConsumeBool() ? Run::kAgentRecalls : Run::kWriterRecalls,
+         socket);
+}
+
 }  // namespace
 
 void nearwire::channel::step() {
@@ -116,8 +148,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
   input = &provider;
   for (bool believed = true; believed && provider.remaining_bytes() > 0;) {
-    switch (provider.ConsumeIntegralInRange(0, 5)) {
+    switch (provider.ConsumeIntegralInRange(0, 7)) {
       case 0:
+        begin_run(ring, channel->end(0, 1), 0);
         write(writer);
         break;
       case 1:
@@ -131,8 +164,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         if (reader.disarm()) reader.arm(0);
         break;
       case 4:
-        require(copy_frozen(view, ring, kBlockBytes, take) <= kBlockBytes,
-                "a copy takes no more than was asked for");
+        recall_ring(ring);
+        break;
+      case 5:
+        reader.skip_recalled();
+        break;
+      case 6:
+        believed = reader.thaw(provider.ConsumeIntegral<uint16_t>());
         break;
       default:
         if (const Tail tail{ring.tail.load()}; tail.written() != reader.consumed())

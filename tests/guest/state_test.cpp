@@ -18,7 +18,7 @@ std::vector<Enum> up_to(Enum last) {
   return all;
 }
 
-const auto kStates = up_to(kHandingBack);
+const auto kStates = up_to(kDraining);
 const auto kEvents = up_to(Event::kClose);
 
 State after(State state, std::initializer_list<Event> events) {
@@ -44,8 +44,7 @@ bool has_slot(State state) {
 TEST(State, AConnectionMovesUpAndComesBack) {
   EXPECT_EQ(after(kClosed, {Event::kOpen, Event::kOffer, Event::kTakeSlot}), kRing);
   EXPECT_EQ(after(kRing, {Event::kSeal, Event::kEmptied, Event::kOffer, Event::kTakeSlot}), kRing);
-  EXPECT_EQ(after(kRing, {Event::kBirth, Event::kSeal, Event::kSave}), kSaved);
-  EXPECT_EQ(after(kSaved, {Event::kAskHandBack, Event::kHandedBack, Event::kEmptied}), kFresh);
+  EXPECT_EQ(after(kRing, {Event::kBirth}), kFresh);
 }
 
 TEST(State, EveryStateIsReachedAndEveryEventDoesSomething) {
@@ -78,8 +77,8 @@ TEST(State, ASlotIsLeftOnlyOnceItsRingsAreSealed) {
 }
 
 TEST(State, NoCallGoesDirectWhileTheGuestMayHaveBytes) {
-  for (const State start : {kRing, kDraining, kSaved, kHandingBack}) {
-    for (const State state : reachable_from(start, {Event::kEmptied, Event::kClose}))
+  for (const State start : {kRing, kDraining}) {
+    for (const State state : reachable_from(start, {Event::kEmptied, Event::kBirth, Event::kClose}))
       EXPECT_NE(path_in(state), Path::kDirect) << static_cast<int>(state);
   }
   for (const State state : {kFresh, kOffered, kPinned}) EXPECT_EQ(path_in(state), Path::kDirect);
@@ -91,10 +90,8 @@ TEST(State, AForkedChildNeverTakesTheShortPathOnItsParentsSlot) {
 }
 
 TEST(State, APinnedSocketIsOfferedOnlyAfterItHasBeenConnectedAnew) {
-  // After a hand-back it comes to kFresh, where its barrier pins it again at once.
   EXPECT_FALSE(
-      reachable_from(kPinned, {Event::kDisconnect, Event::kEmptied, Event::kClose}).contains(kOffered));
-  EXPECT_EQ(after(kPinned, {Event::kSave, Event::kEmptied, Event::kBar}), kPinned);
+      reachable_from(kPinned, {Event::kDisconnect, Event::kClose}).contains(kOffered));
   EXPECT_EQ(after(kPinned, {Event::kDisconnect, Event::kOffer}), kOffered);
 }
 

@@ -87,7 +87,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       spoil(memory.slots[0]);
       break;
     case 4:
-      spoil(memory.early_tenancies[0]);
+      spoil(memory.early_ends[0]);
       break;
     case 5:
       spoil(mailbox);
@@ -112,6 +112,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
   for (int channels = 0;;) {
     MockGuest guest;
     const base::Descriptor connection = dial(server);
+    const uint64_t cookie = offer_of(connection.get()).cookie;
     guest.send(offer_of(connection.get()));
     std::optional<wire::Type> answer;
     for (int bytes = 0; bytes < 10 && !answer; ++bytes) {
@@ -120,10 +121,12 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     }
     if (answer != wire::Type::kAttach) continue;
     Granted& granted = guest.channels.at(0);
-    granted.memory->tenancy(0, granted.grant.side).state.fetch_or(channel::Tenancy::kAttached);
+    granted.memory->end(0, granted.grant.side).hold.store(channel::Hold::kAttached);
     std::this_thread::sleep_for(10ms);
     for (int count = 0; count < 300; ++count) {
       scribble_once(granted, *guest.mailbox);
+      // The agent then acts on whatever the slot says.
+      if (channels % 2 == 1 && count >= 200) guest.send(wire::RecallSocket{.cookie = cookie});
       if (count % 10 == 0) std::this_thread::sleep_for(100us);
     }
     say(fmt::format("scribbled on {}", ++channels));

@@ -1,209 +1,226 @@
-/* One socket whose holders fork, read, close, pass it on and die, while its peer writes
- * (src/guest/socket/holders.hpp, saved_bytes.hpp and src/protocol/channel/freezing.hpp). Each statement outside
- * `atomic` is one access to shared memory or one system call. switch.pml has the switch between the paths, which
- * is one step here.
- *
- * Bytes are numbered by their place in the stream. The ring holds [consumed, written), and the kernel's queue
- * [queue_head, sent).
- *
- * Checked: whichever holders read, the bytes come once and in order; while the ring takes bytes, no other process
- * holds the socket. With -DSHOW_RING_IN_CHILD the verifier shows instead that a child comes back to rings.
- */
-#ifndef BYTES
-#define BYTES 2
-#endif
+// One socket whose holders fork, write, hand it on, close and die (src/guest/socket/holders.hpp and
+// changing_hands.hpp). Each statement outside `atomic` is one access to shared memory or one system call.
+// recall.pml has the recall itself, of which only the first and last steps are here.
+//
+// A fork ends no rings. The child is idle until it uses the socket. It then sets its mark and waits for the
+// kRingsMark to go, or takes over from a dead holder. The agent may recall at any moment, or never, and may be
+// killed at any step. Only the mark's first byte is here: a child that gives up on the second gets the peer's
+// bytes late, and skips none.
+//
+// Checked: unless the socket has been reset, nobody sends a byte or a FIN past the ring's unread bytes, and
+// the rings take bytes only while no other process uses the socket.
+// Assumed: a socket gets no new slot while the agent has it on loan for the last one.
 #ifndef PROCESSES
 #define PROCESSES 2
 #endif
 #ifndef SLOTS
 #define SLOTS 2
 #endif
-#define HOLDERS 3  /* the size of the arrays */
+#define MOST 3
 
-/* The channel. */
-byte written;
-byte consumed;
-bool frozen;
-bool sealed = true;
+// The slot.
+bit sealed = 1;
 byte owner;
+bit has_unread;
+mtype = { RUNNING, WRITER_RECALLS, AGENT_RECALLS };
+mtype state;  // of the run, or 0
 
-/* The kernel's socket, and its marks. */
-byte queue_head;
-byte sent;
-bool holder_mark[HOLDERS];
-bool family_mark;
-byte unread_mark;
-bool is_outside;  /* a process that sets no mark holds it */
+// The kernel's socket, and its marks.
+bit linger, was_reset, is_borrowed, has_outsider;
+bit holder_mark[MOST], settled_mark[MOST];
+bit rings_mark, handed_on_mark, recall_mark;
 
-/* The word that relatives share: how many lack their marks, and how often that has risen. */
-byte unmarked;
-byte rises;
+bit holds[MOST], uses[MOST], has_slot[MOST], has_relatives[MOST];
+chan kill = [0] of { byte };
+#define AGENT MOST
+byte born = 1, slots;
 
-mtype = { ON_TCP, OWNER, SAVED };
-mtype state[HOLDERS];
-bool holds[HOLDERS];
-bool has_relatives[HOLDERS];
-bool has_changed_hands[HOLDERS];
-byte saved_end[HOLDERS];  /* its copy of the saved bytes ends before this byte */
+#define another(array, me) (array[(me + 1) % MOST] || array[(me + 2) % MOST])
+#define is_in_order (!has_unread || was_reset)
 
-byte born = 1;
-byte expected;
-byte slots_taken;
-
-#define another_has_mark (holder_mark[(me + 1) % HOLDERS] || holder_mark[(me + 2) % HOLDERS])
-
-inline deliver(number) {
-  assert(number == expected);
-  expected++
-}
+inline remove_own_marks() { holder_mark[me] = 0; settled_mark[me] = 0 }
 
 active proctype peer() {
 end:
-  do
-  :: atomic {
-       sent < BYTES;
-       if
-       :: !sealed ->
-          assert(!holds[(owner + 1) % HOLDERS] && !holds[(owner + 2) % HOLDERS] && !is_outside);
-#ifdef SHOW_RING_IN_CHILD
-          assert(owner == 0);
-#endif
-          written++; queue_head++
-       :: else
-       fi;
-       sent++
-     }
-  od
+  do :: atomic { has_unread && state == RUNNING -> has_unread = 0 } od
 }
 
+// It sets no marks, and knows nothing of rings.
 active proctype outsider() {
 end:
-  do
-  :: atomic { is_outside && queue_head < sent -> deliver(queue_head); queue_head++ }
-  od
+  atomic { has_outsider && !is_in_order -> assert(false) }
 }
 
-/* A thread of the slot's owner, which may be reading while another forks. */
-active proctype ring_reader() {
-  byte seen;
-end:
-  do
-  :: atomic { state[owner] == OWNER && consumed < written -> seen = consumed }
-     atomic {
-       if
-#ifdef BUG_STORE_NOT_SWAP
-       :: state[owner] != ON_TCP -> consumed = seen + 1; deliver(seen)
-#else
-       :: holds[owner] && !frozen && consumed == seen -> consumed++; deliver(seen)
-#endif
-       :: else
-       fi;
-       seen = 0
-     }
-  od
+inline end_run() {
+  if
+  :: atomic { state == RUNNING || state == AGENT_RECALLS && !recall_mark -> state = WRITER_RECALLS }
+     has_unread = 0;
+     linger = 0;
+     state = 0
+  :: state == 0 -> linger = 0
+  fi
 }
 
 inline leave_slot() {
   if
-  :: state[me] == OWNER ->
-#ifndef BUG_SAVE_WITHOUT_SEAL
-     sealed = true;
+  :: has_slot[me] ->
+     sealed = 1;
+#ifdef BUG_MARK_GOES_BEFORE_RECALL
+     rings_mark = 0;
 #endif
-#ifndef BUG_SAVE_WITHOUT_FREEZE
-     frozen = true;
-#endif
-     atomic { saved_end[me] = written; seen = written - consumed }
-     atomic { unread_mark = seen; state[me] = SAVED; seen = 0 }
-  :: else
+     end_run();
+     rings_mark = 0
+     has_slot[me] = 0
+  :: !has_slot[me]
   fi
 }
 
-inline take_slot_if_alone() {
+inline count_others() {
+#ifdef BUG_HANDED_ON_FIRST
+  is_alone = !handed_on_mark;
+  is_alone = is_alone && !another(holder_mark, me)
+#else
+  is_alone = !another(holder_mark, me);
+  is_alone = is_alone && !handed_on_mark
+#endif
+}
+
+// When the process's offer is answered.
+inline take_slot() {
+#ifdef BUG_COUNT_BEFORE_MARK
+  count_others();
+  rings_mark = 1
+#else
+  atomic { !is_borrowed -> rings_mark = 1 }
+  count_others();
+#endif
+  atomic {
+    if
+    :: is_alone -> has_slot[me] = 1; owner = me; sealed = 0; state = 0; slots++
+    :: else -> rings_mark = 0
+    fi;
+    is_alone = 0
+  }
+}
+
+inline take_over() {
+#ifndef BUG_TAKE_OVER_A_RUN
+  if :: rings_mark && linger -> was_reset = 1 :: else fi;
+#endif
+  rings_mark = 0
+}
+
+inline join() {
   if
-  :: has_relatives[me] ->
-     atomic { seen = rises; alone = unmarked == 0 }
-#ifdef BUG_IGNORE_UNMARKED
-     alone = true;
+  :: uses[me]
+  :: !uses[me] ->
+#ifndef BUG_LOOK_BEFORE_MARK
+     holder_mark[me] = 1;
 #endif
-#ifdef BUG_FAMILY_MARK_FIRST
-     alone = alone && family_mark;
+     if
+     :: !rings_mark
+#ifdef BUG_TAKE_OVER_FROM_THE_LIVING
+     :: rings_mark -> take_over()
+#else
+     :: rings_mark && !another(settled_mark, me) -> take_over()
 #endif
-     alone = alone && !another_has_mark;
-#ifndef BUG_NO_SECOND_LOOK
-     alone = alone && seen == rises;
+#ifdef BUG_CHILD_DOES_NOT_WAIT
+     :: skip
 #endif
-#ifndef BUG_FAMILY_MARK_FIRST
-     alone = alone && family_mark
-#endif
-  :: else -> alone = true
+     fi;
+     atomic { holder_mark[me] = 1; settled_mark[me] = 1; uses[me] = 1 }
+  fi
+}
+
+inline write_to_ring() {
+  if
+  :: atomic { state == 0 -> state = RUNNING }
+     linger = 1
+  :: else
   fi;
   atomic {
     if
-    :: alone && queue_head == sent && expected == sent ->
-       consumed = sent; written = sent; frozen = false; sealed = false; owner = me; state[me] = OWNER; slots_taken++;
-       has_relatives[me] = false; family_mark = false; holder_mark[me] = false
+    :: !sealed ->
+       assert(!another(uses, me) && !has_outsider);
+#ifdef SHOW_RING_BESIDE_IDLE_CHILD
+       assert(!another(holds, me));
+#endif
+#ifdef SHOW_RING_IN_CHILD
+       assert(me == 0);
+#endif
+       has_unread = 1
     :: else
-    fi;
-    seen = 0; alone = false
+    fi
   }
 }
 
 proctype holder(byte me) {
-  byte seen;
-  bool alone;
-  if
-  :: me > 0 -> holder_mark[me] = has_relatives[me]; unmarked--
-  :: me > 0 -> goto gone  /* killed before it has its marks */
-  :: else
-  fi;
-end:
-  do
-  :: state[me] == ON_TCP && !has_changed_hands[me] && slots_taken < SLOTS -> take_slot_if_alone()
-  :: atomic { state[me] == ON_TCP && queue_head < sent -> deliver(queue_head); queue_head++ }
-  :: atomic {  /* within the turn */
-       state[me] == SAVED ->
-       if
-       :: unread_mark > 0 -> deliver(saved_end[me] - unread_mark); unread_mark--
-       :: else -> state[me] = ON_TCP; saved_end[me] = 0
-       fi
-     }
-  :: born < PROCESSES ->  /* fork */
-     leave_slot();
-     atomic { unmarked++; rises++ }
-     if
-     :: !has_relatives[me] && !has_changed_hands[me] ->
-        holder_mark[me] = true;
-        atomic { family_mark = true; has_relatives[me] = true }
-     :: else
-     fi;
-     atomic {
-       if
-       :: born < PROCESSES ->
-          holds[born] = true; saved_end[born] = saved_end[me]; state[born] = state[me];
-          has_relatives[born] = has_relatives[me]; has_changed_hands[born] = has_changed_hands[me];
-          run holder(born); born++
-       :: else -> unmarked--
-       fi
-     }
-  :: !has_changed_hands[me] ->  /* exec, or passing, with a hand-back */
-     leave_slot();
-#ifndef BUG_FAMILY_MARK_STAYS
-     family_mark = false;
+  bit is_alone;
+  {
+    do
+    :: uses[me] && !has_slot[me] && slots < SLOTS && !was_reset && !another(holder_mark, me) && !handed_on_mark ->
+       take_slot()
+    :: has_slot[me] && !sealed -> write_to_ring()
+    :: join();  // a write to TCP, or a shutdown
+       if :: has_slot[me] -> end_run() :: else fi;
+       assert(is_in_order)
+    :: has_slot[me] -> leave_slot()
+    :: born < PROCESSES ->  // fork
+#ifndef BUG_PARENT_HAS_NO_MARK
+       atomic { if :: !has_relatives[me] -> holder_mark[me] = 1; settled_mark[me] = 1 :: else fi }
 #endif
-     atomic { holder_mark[me] = false; has_relatives[me] = false; has_changed_hands[me] = true }
-     atomic { queue_head = queue_head - unread_mark; unread_mark = 0; is_outside = true }
-  :: true -> break  /* closed, or killed */
-  od;
-gone:
+       atomic {
+         has_relatives[me] = 1;
+         if :: born < PROCESSES -> holds[born] = 1; has_relatives[born] = 1; run holder(born); born++ :: else fi
+       }
+    :: atomic { uses[me] && has_relatives[me] && !has_slot[me] -> uses[me] = 0; remove_own_marks() }  // for CRIU
+    :: skip;  // exec, or passing
+#ifndef BUG_HAND_ON_UNMARKED
+       handed_on_mark = 1;
+#endif
+       join();
+       leave_slot();
+       has_outsider = 1;
+       break
+    :: leave_slot();  // close
+       break
+    od
+  } unless { kill?eval(me) };
   atomic {
-    if
-    :: state[me] == OWNER -> sealed = true; frozen = true
-    :: else
-    fi;
-    holds[me] = false; holder_mark[me] = false; state[me] = ON_TCP; saved_end[me] = 0
+    remove_own_marks(); holds[me] = 0; uses[me] = 0; has_slot[me] = 0; has_relatives[me] = 0; is_alone = 0;
+    assert(another(holds, me) || is_borrowed || linger || is_in_order)
   }
 }
 
+active proctype killer() {
+end:
+  do :: kill!0 :: kill!1 :: kill!2 :: kill!AGENT od
+}
+
+active proctype agent() {
+end:
+  do
+  :: atomic { has_slot[owner] -> sealed = 1; is_borrowed = 1 }
+     {
+       recall_mark = 1;
+       if
+       :: atomic { state == RUNNING || state == AGENT_RECALLS -> state = AGENT_RECALLS }
+          has_unread = 0;
+          linger = 0;
+          state = 0
+       :: state != RUNNING && state != AGENT_RECALLS
+       fi;
+       if
+#ifndef BUG_AGENT_UNMARKS_A_RUN
+       :: state != 0
+#endif
+       :: else -> rings_mark = 0
+       fi
+     } unless { kill?AGENT };
+     atomic { recall_mark = 0; is_borrowed = 0 }
+  od
+}
+
 init {
-  atomic { holds[0] = true; state[0] = ON_TCP; run holder(0) }
+  atomic { holds[0] = 1; uses[0] = 1; run holder(0) }
 }

@@ -29,7 +29,7 @@ bool apart;
 /* Shared memory, a bit a channel. Channel 0 is "none", and each channel has one slot. */
 byte sealed;
 byte given;        /* the agent has written the slot's tenancies */
-byte answered[2];  /* that side's Tenancy has kAttached or kLeft */
+byte answered[2];  /* that side's End is no longer Hold::kGranted */
 byte left;         /* either side's has kLeft */
 byte channels_made;
 

@@ -14,7 +14,7 @@ def examine(*options, under=(), env=None):
 
 def test_a_working_lab_passes_and_a_partition_shows(lab):
     ok, checks = examine(env=lab.env)
-    assert ok and checks["agent"]["outcome"] == checks["hand-back"]["outcome"] == "ok"
+    assert ok and checks["agent"]["outcome"] == checks["process-access"]["outcome"] == "ok"
     lab.cli("lab", "partition", "host0")
     wait_until(lambda: "cannot reach" in examine(env=lab.env)[1]["fleet"]["detail"], "the partition to show")
     lab.cli("lab", "heal", "host0")

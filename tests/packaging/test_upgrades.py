@@ -10,7 +10,7 @@ from debian_system import build_package, make_debian
 from harness import BUILD, sole_use_of, wait_until
 from machine import NETWORK, Machine
 from real_host import ASK, ECHO, run
-from releases import RELEASE_0_4_0, build_of
+from releases import RELEASE_0_5_0, build_of
 from unread import HOLD_UNREAD, SEND_UNREAD
 
 APT = "apt-get install --yes --allow-downgrades --no-install-recommends"
@@ -63,7 +63,7 @@ def start_unread(machine):
 
 @pytest.mark.parametrize("way", ["package", "source"])
 def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
-    root, earlier = folder / "root", build_of(RELEASE_0_4_0)
+    root, earlier = folder / "root", build_of(RELEASE_0_5_0)
     packages = {earlier: build_package(folder / "earlier", earlier), BUILD: package}
     libraries = libraries_of(*packages.values())
     make_debian(root, package)
@@ -81,7 +81,7 @@ def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
 
     def check_stored():
         now = status_of(machine)
-        assert stored_in(now) == stored_in(before)
+        assert stored_in(now) == stored_in(before) and not now["drained"]
         assert now["totals"]["shm_bytes"] >= before["totals"]["shm_bytes"] > 0
 
     with Machine(root, "--system-call-filter=bpf") as machine:

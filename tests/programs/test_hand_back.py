@@ -15,7 +15,7 @@ from subprocess import PIPE
 
 import pytest
 from harness import PYTHON, wait_until
-from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread, strike_in_hand_back
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread, strike_in_hand_back, watch_for_recall
 
 PORT = 7000
 
@@ -41,7 +41,7 @@ def stopped(process):
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "paused-then-killed"])
-def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
+def test_a_recall_outlasts_the_agents_absence(make_lab, fate):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, stdin=PIPE)
     client = lab.start("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, stdin=PIPE)
@@ -114,6 +114,8 @@ while True:
         while byte := connection.recv(1):
             connection.send({b".": b"hello", b"!": b" world"}.get(byte, byte))
 """
+# A writer that waits in a call recalls its own bytes. This one leaves that to the agent.
+NAPPING_GREETER = "import time" + GREETER + "            time.sleep(0.1) if byte == b'.' else None\n"
 
 
 @pytest.mark.parametrize("way", ["fork", "vfork"])
@@ -138,7 +140,7 @@ def test_a_child_is_killed_while_it_waits_for_a_paused_agent(make_lab, way):
 
 
 @pytest.mark.parametrize("way", ["fork", "fork-then-vfork"])
-def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab, way):
+def test_children_are_killed_at_every_moment_of_a_recall(make_lab, way):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
     lab.run("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, way, *(step / 5000 for step in range(50)))
@@ -176,11 +178,11 @@ def test_a_child_is_killed_at_each_call_that_ends_its_rings(make_lab):
     assert lab.totals()["shm_bytes"] > 0
 
 
-# Kills one child after another, each a system call further into its read of all the saved bytes. A close
+# Kills one child after another, each a system call further into its read of all the unread bytes. A close
 # that reset a connection would end GREETER.
 READ_STEPPER = GREETED + """
 ptrace, TRACE_ME, RUN_TO_CALL = ctypes.CDLL(None).ptrace, 0, 24
-for calls in range(30):
+for calls in range(300):
     leave_hello_unread()
     if (child := os.fork()) == 0:
         ptrace(TRACE_ME, 0, None, None)
@@ -200,6 +202,8 @@ for calls in range(30):
         came += connection.recv(1) or sys.exit("an early end")
     assert came in (b"hello world", b" world")
     connection.close()
+    if calls >= 29 and came == b" world":
+        break
 assert came == b" world", "no child got to the end of its read"
 leave_hello_unread()
 """
@@ -225,9 +229,9 @@ for line in sys.stdin:
 @pytest.mark.parametrize(
     "blow", [signal.SIGKILL, signal.SIGTERM, signal.SIGINT], ids=["killed", "restarted", "stopped"]
 )
-def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
+def test_the_agent_ends_in_the_middle_of_recalls(make_lab, blow):
     lab = make_lab(1, 2)
-    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    lab.serve("vm0", PORT, PYTHON, "-c", NAPPING_GREETER, PORT)
     client = lab.start("vm1", PYTHON, "-c", SPAWNER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
     begin = functools.partial(print, file=client.stdin, flush=True)
     blows, deadline = 0, time.monotonic() + 400
@@ -236,11 +240,10 @@ def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
         return select.select([client.stdout], [], [], 0)[0]
 
     while blows < 20:
-        assert time.monotonic() < deadline, f"only {blows} hand-backs were caught under way"
+        assert time.monotonic() < deadline, f"only {blows} recalls were caught under way"
         blows += strike_in_hand_back(lab, "host0", blow, blows * 0.0001, is_over, begin)
         assert client.stdout.readline(), client.output()
     client.finish()
-    wait_until(lambda: not any(lab.state_folder("host0").glob("live/hand-backs/*")), "the notes to go")
 
 
 # As SPAWNER, but passes the socket to itself.
@@ -255,42 +258,39 @@ def take():
 """ + PASSER
 
 
-def test_a_passed_socket_outlasts_a_pause_in_its_hand_back(make_lab):
+def test_a_passed_socket_outlasts_a_pause_in_its_recall(make_lab):
     lab = make_lab(1, 2)
-    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    lab.serve("vm0", PORT, PYTHON, "-c", NAPPING_GREETER, PORT)
     client = lab.start("vm1", PYTHON, "-c", PASSER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
     pauses, deadline = 0, time.monotonic() + 120
     while pauses < 5:
-        assert time.monotonic() < deadline, f"only {pauses} hand-backs were caught under way"
-        print(file=client.stdin, flush=True)
-        while not select.select([client.stdout], [], [], 0)[0]:
-            if any(lab.state_folder("host0").glob("live/hand-backs/v*[0-9]")):
-                with stopped(agent["pid"]), stopped(agent["worker_pid"]):
-                    time.sleep(1.3)  # longer than a sender waits for a hand-back to begin
-                pauses += 1
-                break
+        assert time.monotonic() < deadline, f"only {pauses} recalls were caught under way"
+        with watch_for_recall(agent["worker_pid"]) as has_begun:
+            print(file=client.stdin, flush=True)
+            while not select.select([client.stdout], [], [], 0)[0]:
+                if has_begun():
+                    with stopped(agent["pid"]), stopped(agent["worker_pid"]):
+                        time.sleep(1.3)  # longer than a sender waits for a recall
+                    pauses += 1
+                    break
         assert client.stdout.readline(), client.output()
     client.finish()
 
 
 def kill_children_and_agents(lab):
-    """Returns how many hand-backs were caught under way."""
+    """Returns how many recalls were caught under way."""
     delays = (0.003 + step / 2000 for step in range(30))
     client = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *delays)
     blows = 0
     while client.poll() is None:
         blows += strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None)
-        # A guest gives up after 5 s, so not every successor may be killed.
-        if blows % 4 == 0:
-            notes = lab.state_folder("host0") / "live/hand-backs"
-            wait_until(lambda: not any(notes.glob("v*[0-9]")), "a successor")
     client.finish()
     return blows
 
 
-def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
+def test_children_and_agents_are_killed_in_the_same_recalls(make_lab):
     lab = make_lab(1, 2)
-    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
-    wait_until(lambda: kill_children_and_agents(lab), "a hand-back to be caught", timeout=120)
+    lab.serve("vm0", PORT, PYTHON, "-c", NAPPING_GREETER, PORT)
+    wait_until(lambda: kill_children_and_agents(lab), "a recall to be caught", timeout=120)
     assert lab.totals()["shm_bytes"] > 0

@@ -126,7 +126,7 @@ def test_an_executed_server_reaches_rings(lab):
     server.finish()
 
 
-# The answer is owed while the helper starts, so no byte is unread and none needs a hand-back.
+# The answer is owed while the helper starts, so no byte is unread and none needs a recall.
 WITH_HELPER = r"""
 link, _ = socket.create_server(("", int(sys.argv[1]))).accept()
 echo()

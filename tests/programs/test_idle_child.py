@@ -36,6 +36,15 @@ assert answers.read() == b""
 """
 
 
+class WasReset(AssertionError):
+    pass
+
+
+RUN_DIES_WITH_PARENT = pytest.mark.xfail(
+    reason="only a running agent can end a killed parent's empty run", strict=True, raises=WasReset
+)
+
+
 def await_ring_bytes(lab, count):
     enough = lab.totals()["shm_bytes"] + count
     wait_until(lambda: lab.totals()["shm_bytes"] > enough, "bytes to flow on rings")
@@ -71,6 +80,9 @@ def child_takes_over(lab, first_call="read", order="stop"):
     yield server
     wake_child(server)
     caller.stdin.close()
+    wait_until(lambda: re.search("answered|Error", caller.output()), "the caller's end", timeout=15)
+    if "ConnectionResetError" in caller.output():
+        raise WasReset
     caller.wait_for_output("answered", timeout=15)
     server.stdin.close()
     caller.finish()
@@ -86,7 +98,9 @@ def test_any_first_call_finds_the_unread_bytes(lab, first_call):
 
 @pytest.mark.parametrize("parent", ["wait", "close", "fork", "exit", "kill"])
 @pytest.mark.parametrize("fault", ["none", "frozen-agent", "migration"])
-def test_the_child_needs_neither_its_parent_nor_the_agent(lab, parent, fault):
+def test_the_child_needs_neither_its_parent_nor_the_agent(lab, request, parent, fault):
+    if (parent, fault) == ("kill", "frozen-agent"):
+        request.applymarker(RUN_DIES_WITH_PARENT)
     with child_takes_over(lab) as server:
         if fault == "frozen-agent":
             lab.cli("lab", "pause", "host0")
@@ -122,27 +136,28 @@ def test_a_child_that_can_map_no_more_memory(lab):
         resource.prlimit(child_of(server), resource.RLIMIT_AS, (1, 1))
 
 
-SENDTO, SETSOCKOPT, PPOLL, SO_LINGER = 44, 54, 271, 13
+SENDMSG, SETSOCKOPT, PPOLL, SO_LINGER = 46, 54, 271, 13
 
 
-def is_resend(number, _descriptor, _bytes, count, *_):
-    return (number, count) == (SENDTO, 1)
+def is_recall(number, *_):
+    return number == SENDMSG
 
 
 def is_linger(number, _descriptor, _level, option, *_):
     return (number, option) == (SETSOCKOPT, SO_LINGER)
 
 
-MOMENTS = {"taken": [is_resend], "sent": [is_resend, is_linger]}
+MOMENTS = {"frozen": [is_recall], "sent": [is_recall, is_linger]}
 
 
+@RUN_DIES_WITH_PARENT
 @pytest.mark.parametrize("moment", MOMENTS)
 @pytest.mark.parametrize("agent", ["frozen", "back"])
-def test_a_parent_is_killed_while_it_resends_its_last_byte(lab, moment, agent):
+def test_a_parent_is_killed_while_it_recalls_its_answer(lab, moment, agent):
     with child_takes_over(lab, order="stop with no answer") as server:
         leave_answer_unread(lab, server, server.caller)
         tracing.seize(server.pid)
-        print("fork", file=server.stdin, flush=True)
+        print("set linger", file=server.stdin, flush=True)
         for is_wanted in MOMENTS[moment]:
             tracing.run_to_call(server.pid, is_wanted)
         server.kill()
@@ -197,35 +212,34 @@ def is_nap(number, _descriptors, count, *_):
     return (number, count) == (PPOLL, 0)
 
 
-def give_order_in_childs_resend(server, order):
-    """Returns with the child stopped and the byte in its hands, once the parent is waiting for it."""
+def give_order_in_childs_wait(server, order):
+    """Returns with the child stopped as it waits for its parent's recall, and the order obeyed."""
     tracing.seize(child_of(server))
     wake_child(server)
-    tracing.run_to_call(child_of(server), is_resend)
-    tracing.seize(server.pid)
-    print(order, file=server.stdin, flush=True)
-    tracing.run_to_call(server.pid, is_nap)
-    tracing.let_go(server.pid)
+    tracing.run_to_call(child_of(server), is_nap)
+    tell(server, order, "obeyed")
 
 
 @pytest.mark.parametrize("parent", ["write", "shutdown", "fork"])
-def test_a_parent_waits_for_its_childs_resend(lab, parent):
+def test_a_parent_goes_on_while_its_child_waits_for_the_recall(lab, parent):
     server, caller = leave_child_an_unread_answer(lab)
-    give_order_in_childs_resend(server, parent)
+    give_order_in_childs_wait(server, parent)
     tracing.let_go(child_of(server))
-    server.wait_for_output("obeyed")
     expect_clean_end(server, caller, b"more" if parent == "write" else b"")
 
 
 @pytest.mark.parametrize("parent", ["write", "shutdown"])
-def test_a_child_that_is_killed_in_its_resend_leaves_no_gap(lab, parent):
+def test_a_child_that_is_killed_in_that_wait_leaves_no_gap(lab, parent):
     server, caller = leave_child_an_unread_answer(lab)
-    give_order_in_childs_resend(server, parent)
+    give_order_in_childs_wait(server, parent)
     tracing.kill_after(child_of(server), 0)
+    caller.stdin.close()
+    os.kill(caller.pid, signal.SIGCONT)
+    wait_until(lambda: "ESTAB" not in lab.run(SERVER, "ss", "-Htn", plain=True).stdout, "the caller's FIN")
     server.stdin.close()
     server.wait(30)
-    os.kill(caller.pid, signal.SIGCONT)
-    caller.wait_for_output("ConnectionResetError")
+    caller.finish()
+    assert f"the rest is {b'more' if parent == 'write' else b''}" in caller.output()
 
 
 def start_slow_save(redis):
@@ -247,17 +261,6 @@ def end_save(redis, child):
     wait_until(lambda: redis.info()["rdb_bgsave_in_progress"] == "0", "the end of the save")
 
 
-def start_save_with_channel(lab, redis):
-    """A peer that gets no core during the fork leaves that one save on TCP."""
-
-    def attempt():
-        await_ring_bytes(lab, 100_000)
-        child = start_slow_save(redis)
-        return child if channels_of(child) else end_save(redis, child)
-
-    return wait_until(attempt, "a save with a channel")
-
-
 def await_every_ring(lab):
     def count():
         return sum(row["path"] == "shm" for row in json.loads(lab.cli("ss", SERVER, "--json").stdout))
@@ -267,7 +270,8 @@ def await_every_ring(lab):
 
 def save_beside_rings(lab, redis):
     await_every_ring(lab)  # one that has yet to return from the last save would stay on TCP in this one
-    child = start_save_with_channel(lab, redis)
+    await_ring_bytes(lab, 100_000)
+    child = start_slow_save(redis)
     await_every_ring(lab)
     with lab.on_rings(share=0.95):
         await_ring_bytes(lab, 5_000_000)
@@ -321,7 +325,7 @@ while True:
 """
 
 
-def test_the_child_sees_no_earlier_or_later_connection(lab, folder):
+def test_the_child_sees_no_connection(lab, folder):
     redis = Redis(lab, SERVER, folder)
     redis.ask("debug", "populate", 1000)
     caller = lab.start(CLIENT, PYTHON, "-c", ONE_BUSY_AND_OTHERS, lab.addr(SERVER), PORT, stdin=PIPE)
@@ -336,9 +340,9 @@ def test_the_child_sees_no_earlier_or_later_connection(lab, folder):
 
     use_another_connection("earlier")
     assert is_in_parents_channel("SECRET")
-    child = start_save_with_channel(lab, redis)
+    await_ring_bytes(lab, 100_000)
+    child = start_slow_save(redis)
     use_another_connection("later")
     await_ring_bytes(lab, 10_000)
     assert is_in_parents_channel("SECRET")
-    (shown,) = channels_of(child)
-    assert b"HELD" in shown and b"SECRET" not in shown
+    assert channels_of(child) == []

@@ -65,7 +65,7 @@ def test_a_server_that_accepts_through_io_uring(lab, folder):
     [
         ("code = mmap.mmap(-1, 4096, prot=7)", "system_calls", "generated at run time"),
         ("generic = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 16)", "system_calls", "kernel driver"),
-        ("os.fork() or os.read(os.pipe()[0], 1)", "shared", "a forked child or its parent"),
+        ("os.fork() or (link.send(b''), os.read(os.pipe()[0], 1))", "shared", "a forked child or its parent"),
     ],
     ids=["generated", "driver", "forked"],
 )

@@ -24,15 +24,6 @@ int enrol(struct bpf_sock_ops* event) {
   return 1;
 }
 
-// For the programs that forward.
-SEC("sockops")
-int enrol_as_outlet(struct bpf_sock_ops* event) {
-  struct Ports outlet = {};
-  if (event->op == BPF_SOCK_OPS_ACTIVE_ESTABLISHED_CB)
-    bpf_sock_hash_update(event, &foreign_map, &outlet, BPF_ANY);
-  return 1;
-}
-
 // It uses the map, and wants none of the tests' connections.
 SEC("sockops")
 int enrol_one_service(struct bpf_sock_ops* event) {
@@ -105,11 +96,4 @@ SEC("sk_skb/stream_verdict")
 int forward_on_arrival(struct __sk_buff* packet) {
   struct Ports outlet = {};
   return (int)bpf_sk_redirect_hash(packet, &foreign_map, &outlet, 0);
-}
-
-// For the outlet's own reader.
-SEC("sk_skb/stream_verdict")
-int deliver_on_arrival(struct __sk_buff* packet) {
-  struct Ports outlet = {};
-  return (int)bpf_sk_redirect_hash(packet, &foreign_map, &outlet, BPF_F_INGRESS);
 }

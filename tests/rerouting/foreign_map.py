@@ -1,7 +1,6 @@
 """Plays the host's other software: loads foreign_map.bpf.c, and puts sockets in its map."""
 
 import ctypes
-import functools
 import os
 import socket
 import struct
@@ -25,16 +24,6 @@ def pointer_from(name, *arguments):
     result = function(*arguments)
     assert result, f"{name}: {os.strerror(ctypes.get_errno())}"
     return ctypes.c_void_p(result)
-
-
-@functools.cache
-def can_search_maps():
-    """Whether this kernel lets the agent load its iterator. Debian's does."""
-    iterator = pointer_from("bpf_object__open_file", bytes(BUILD / "bpf/map_keys.bpf.o"), None)
-    is_loaded = LIBBPF.bpf_object__load(iterator) == 0
-    LIBBPF.bpf_object__close(iterator)
-    assert is_loaded or not os.path.exists("/session"), "the emulated machine refuses it"
-    return is_loaded
 
 
 class ForeignMap:

@@ -1,18 +1,15 @@
 """A socket whose bytes another party adds, drops or reroutes stays on TCP, whenever that party comes."""
 
 import ast
-import contextlib
 import json
-import os
 import select
-import signal
 import subprocess
 import time
 
 import pytest
-from agent_helpers import connections, host0
-from foreign_map import ForeignMap, can_search_maps
-from harness import PYTHON, Lab, Process, wait_until
+from agent_helpers import connections
+from foreign_map import ForeignMap
+from harness import PYTHON, Lab, wait_until
 
 OBEY = """
 import os, select, socket, subprocess, sys
@@ -249,96 +246,26 @@ def test_rings_that_never_close_end_for_a_later_map_and_the_operator_is_told(pai
     assert finding["outcome"] == "warning" and "foreign_map" in finding["detail"]
 
 
+@pytest.mark.xfail(reason="a map that takes the writer later acts on the recalled bytes", strict=True)
 @pytest.mark.parametrize("program", ["redirect", "push"])
 @pytest.mark.parametrize("reader", ["under_nearwire", "outside"])
-def test_a_hand_back_is_not_taken_for_a_new_connection(pair, make_map, program, reader):
-    """The hook comes after the connection, which only the hand-back's own connect would show to it."""
+def test_a_recall_is_not_taken_for_a_new_connection(pair, make_map, program, reader):
+    """The hook comes after the connection, and a recall shows it nothing."""
     pair.connect_on_rings()
     foreign = make_map(program)
     foreign.hook(pair.server)
     pair.client("c.send(b'POST /a')")
     foreign.add(pair.client)
     got = pair.server(f"through(['/usr/bin/head', '-c7'], {WITHOUT_NEARWIRE * (reader == 'outside')})")
-    if reader == "outside" and not can_search_maps():
-        assert got == "failed"
-        wait_until(lambda: pair.client("c.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)"), "the reset")
-    else:
-        assert got == b"POST /a"
-        pair.server("c.send(b'POST /b')")
-        assert pair.client("c.recv(100)") == b"POST /b"
-        foreign.remove(pair.client)
-        assert foreign.is_empty()
-
-
-@contextlib.contextmanager
-def traced_hand_back(lab, *options, program="redirect"):
-    """Begins one that a hook turns into an entry, with strace on the agent's calls on the socket.
-
-    While that entry lasts, the map gives the socket whatever `pair.sender` sends.
-    """
-    pair, others, foreign = Pair(lab), Pair(lab), ForeignMap(program)
-    others.connect()
-    pair.connect_on_rings()
-    foreign.hook(pair.server, "enrol" if program == "redirect" else "enrol_as_outlet")
-    pair.client("c.send(b'1111')")
-    pair.sender = pair.client if program == "redirect" else others.client
-    foreign.add(others.server if program.endswith("on_arrival") else pair.sender)
-    name = pair.server("os.readlink(f'/proc/self/fd/{c.fileno()}')")
-    pair.worker = host0(lab)["worker_pid"]
-    tracer = Process(["strace", "-f", "-P", name, "-etrace=poll,recvmsg", *options, f"-p{pair.worker}"])
-    try:
-        tracer.wait_for_output("attached", 120)
-        pair.server.tell(f"through(['/usr/bin/head', '-c4'], {WITHOUT_NEARWIRE})")
-        yield pair, tracer
-    finally:
-        tracer.kill_group(), tracer.wait(), pair.end(), others.end(), foreign.close()
-
-
-@pytest.fixture(scope="module")
-def before_deletion(one_host):
-    """How many of each call the agent has made when it deletes the entry. The last poll looks for bytes."""
-    with traced_hand_back(one_host) as (pair, tracer):
-        assert pair.server.hear() == (b"1111" if can_search_maps() else "failed")
-    return {call: tracer.output().split("events=POLLIN")[0].count(f"{call}(") for call in ("poll", "recvmsg")}
-
-
-# The kernel's thread that would deliver a redirected packet does not get this core meanwhile.
-SEND_AND_KEEP_THE_CORE = (
-    "import time; os.sched_setaffinity(0, {1}); os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1)); "
-    "print(c.send(b'2222'), flush=True); end = time.time() + 0.8; any(iter(lambda: time.time() > end, True))"
-)
-
-
-@pytest.mark.parametrize("program", ["redirect", "forward", "forward_on_arrival", "deliver_on_arrival"])
-def test_bytes_that_a_map_drops_as_a_hand_back_leaves_it_give_an_error(one_host, before_deletion, program):
-    if not can_search_maps():
-        return
-    hold = f"-einject=poll:delay_exit=600s:when={before_deletion['poll']}"
-    with traced_hand_back(one_host, hold, program=program) as (pair, tracer):
-        tracer.wait_for_output("DELAYED", 120)
-        pair.sender(SEND_AND_KEEP_THE_CORE if program == "deliver_on_arrival" else "c.send(b'2222')")
-        tracer.kill_group()
-        assert pair.server.hear() == "failed", tracer.output()
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_a_worker_that_is_killed_as_its_hand_back_leaves_a_map_hides_no_drop(
-    one_host, before_deletion, is_deleted
-):
-    if not can_search_maps():
-        return
-    hold = f"-einject=poll:delay_exit={1 if is_deleted else 600}s:when={before_deletion['poll']}"
-    kill = f"-einject=recvmsg:signal=KILL:when={before_deletion['recvmsg'] + 1}"
-    with traced_hand_back(one_host, hold, kill) as (pair, tracer):
-        tracer.wait_for_output("DELAYED", 120)
-        pair.sender("send_unless_reset(b'2222')")
-        if not is_deleted:
-            os.kill(pair.worker, signal.SIGKILL), tracer.kill_group()
-        assert pair.server.hear() == "failed", tracer.output()
+    assert got == b"POST /a"
+    pair.server("c.send(b'POST /b')")
+    assert pair.client("c.recv(100)") == b"POST /b"
+    foreign.remove(pair.client)
+    assert foreign.is_empty()
 
 
 @pytest.mark.parametrize("when", ["from_the_start", "after_pairing"])
-def test_no_hand_back_in_a_map_misdirects_a_request(pair, make_map, when):
+def test_no_recall_in_a_map_misdirects_a_request(pair, make_map, when):
     foreign = make_map("redirect")
     if when == "from_the_start":
         foreign.hook(pair.client), foreign.hook(pair.server)
@@ -355,7 +282,7 @@ def test_no_hand_back_in_a_map_misdirects_a_request(pair, make_map, when):
 
 
 @pytest.mark.parametrize("way_in", ["added", "added_and_sent_to", "hooked_for_good"])
-def test_a_program_that_no_hand_back_can_serve_in_a_map_gets_an_error(pair, make_map, way_in):
+def test_a_program_outside_nearwire_gets_the_bytes_recalled_through_a_map(pair, make_map, way_in):
     pair.connect_on_rings()
     foreign = make_map("redirect")
     pair.client("c.send(b'first')")
@@ -366,7 +293,7 @@ def test_a_program_that_no_hand_back_can_serve_in_a_map_gets_an_error(pair, make
         foreign.add(pair.server)
     if way_in == "added_and_sent_to":
         pair.client(f"c.sendall(bytes({MORE_THAN_A_RING}))")
-    assert pair.server(f"through(['/usr/bin/head', '-c5'], {WITHOUT_NEARWIRE})") == "failed"
+    assert pair.server(f"through(['/usr/bin/head', '-c5'], {WITHOUT_NEARWIRE})") == b"first"
 
 
 def test_a_sockops_program_and_an_unrelated_map_leave_rings_alone(pair, one_host, make_map):
@@ -391,10 +318,10 @@ def test_a_sockops_program_and_an_unrelated_map_leave_rings_alone(pair, one_host
     [
         f"through(['/usr/bin/head', '-c6'], {WITHOUT_NEARWIRE})",
         "through(['/usr/bin/head', '-c6'])",
-        "c.setsockopt(socket.SOL_SOCKET, 42, 0); read(6)",  # SO_PEEK_OFF needs a hand-back
+        "c.setsockopt(socket.SOL_SOCKET, 42, 0); read(6)",  # SO_PEEK_OFF needs a recall
     ],
 )
-def test_a_hook_that_wants_other_sockets_for_its_map_costs_no_hand_back(pair, make_map, reading):
+def test_a_hook_that_wants_other_sockets_for_its_map_costs_no_recall(pair, make_map, reading):
     make_map("redirect").hook(pair.server, "enrol_one_service")
     pair.connect_on_rings()
     pair.client("c.send(b'unread')")

@@ -1,7 +1,8 @@
 // Runs the parties as coroutines, and tries every schedule that deviates from the default at most N times. By
 // default a party runs until it blocks. A deviation is any of: another party runs at a step (which freezes
-// this one for as long as the others can go on), a writer spills, a reader goes to the kernel, a side is
-// killed. The agent's departure, which seals and then parts the memory, is tried at every step too.
+// this one for as long as the others can go on), a writer spills, a reader goes to the kernel, a send
+// buffer fills, a side or the agent is killed. The agent's departure, which seals, recalls and then parts the
+// memory, is tried at every step too.
 //
 //   channel_simulation N...
 #include <ucontext.h>
@@ -24,11 +25,11 @@ struct Scenario {
   std::array<Flow, 2> flows;  // by the reader's side
   bool event_loops;
   bool tight_pool;
-  bool freezes =
-      false;  // after the seal, side 0's unread bytes are copied instead of the memory being parted
+  bool is_drained = false;  // the memory is not parted after the seal, and the agent may be killed
 };
 
-constexpr int kAgent = 2;  // in place of a side
+constexpr int kAgent = 2;       // in place of a side
+constexpr int kFirstAgent = 4;  // among the parties. Its successor comes last
 constexpr int kMostSteps = 5000;
 
 struct Party {
@@ -44,6 +45,8 @@ struct Party {
 class Choices {
  public:
   explicit Choices(int bound) : bound_(bound) {}
+
+  [[nodiscard]] int bound() const { return bound_; }
 
   int choose(int count) {
     if (next_ == path_.size()) path_.push_back({0, deviations_ < bound_ ? count : 1});
@@ -91,10 +94,11 @@ class Run {
       run_once();
     } while (choices_.advance());
     std::printf(
-        "%-32s %9ld schedules: %ld on both paths, %ld parted or inherited with ring bytes unread, %ld with a "
-        "kill\n",
-        scenario_.name, schedules_, on_both_paths_, parted_with_unread_, with_a_kill_);
-    if (on_both_paths_ == 0 || parted_with_unread_ == 0 || with_a_kill_ == 0)
+        "%-32s %9ld schedules: %ld on both paths, %ld recalled by the agent, %ld with a kill, %ld thawed, "
+        "%ld taken over\n",
+        scenario_.name, schedules_, on_both_paths_, recalled_by_agent_, with_a_kill_, thawed_, taken_over_);
+    if (on_both_paths_ == 0 || recalled_by_agent_ == 0 || with_a_kill_ == 0 ||
+        (scenario_.is_drained && (thawed_ == 0 || (taken_over_ == 0 && choices_.bound() > 2))))
       fail("the scenario proves too little");
   }
 
@@ -103,7 +107,7 @@ class Run {
   void step() {
     if (running_ == nullptr) return;
     if (++steps_ > kMostSteps) fail("livelock");
-    const bool may_kill = !disturbed_ && running_->side != kAgent;
+    const bool may_kill = running_->side == kAgent ? scenario_.is_drained && !has_successor_ : !disturbed_;
     const std::vector<Party*> others = runnable();
     const int choice = choices_.choose(static_cast<int>(1 + others.size()) + (may_kill ? 1 : 0));
     if (choice == 0) return;
@@ -111,7 +115,7 @@ class Run {
       frozen_ = running_;
       return switch_to(others[choice - 1]);
     }
-    kill(running_->side);
+    running_->side == kAgent ? replace_agent() : kill(running_->side);
     yield();
   }
 
@@ -141,32 +145,42 @@ class Run {
     world_ = std::make_unique<World>(*channel_, scenario_.event_loops, scenario_.tight_pool);
     steps_ = 0;
     frozen_ = nullptr;
-    parted_ = disturbed_ = killed_ = false;
+    parted_ = disturbed_ = killed_ = has_successor_ = false;
     for (const int side : {0, 1}) {
       const Flow& flow = scenario_.flows.at(side);
       if (flow.writes.empty()) continue;
       world_->expect(side, flow);
+      if (scenario_.is_drained) world_->warm_up(side);
       start(parties_.at(2 * side), side, [this, side, &flow] { world_->read(side, flow); });
       start(parties_.at(2 * side + 1), 1 - side, [this, side, &flow] { world_->write(side, flow); });
     }
-    start(parties_.back(), kAgent, [this] { agent(); });
+    start(parties_[kFirstAgent], kAgent, [this] { agent(); });
+    parties_.back().over = true;
     switch_to(runnable().front());
     for (const Party& party : parties_) {
       if (!party.over && party.side != kAgent) fail("deadlock: a wake-up was lost");
     }
     ++schedules_;
     const Direction& direction = world_->direction(0);
-    if (direction.copied > 0) ++parted_with_unread_;
-    if (!killed_ && direction.ring_read + direction.copied != direction.ring_bytes)
+    if (direction.recalled_by_agent > 0) ++recalled_by_agent_;
+    if (direction.was_thawed) ++thawed_;
+    if (direction.was_taken_over && has_successor_) ++taken_over_;
+    if (!killed_ && direction.ring_read + direction.recalled != direction.ring_bytes)
       fail("a ring's bytes were not each read once");
     if (direction.ring_bytes > 0 && direction.tcp_end > 0) ++on_both_paths_;
   }
 
   void agent() {
     if (!killed_ && !scenario_.tight_pool && deviate()) return world_->reclaim_and_grant_again();
-    if (!killed_ && scenario_.freezes && deviate()) return world_->kill_sealer(0);
-    world_->seal_and_wake();
-    if (!killed_) scenario_.freezes ? world_->freeze_and_copy(0) : part_memory();
+    if (!killed_ && scenario_.is_drained && deviate()) return world_->kill_sealer(0);
+    world_->seal_recall_and_wake();
+    if (!killed_ && !scenario_.is_drained) part_memory();
+  }
+
+  void replace_agent() {
+    has_successor_ = running_->over = true;
+    world_->close_for_dead_agent();
+    start(parties_.back(), kAgent, [this] { world_->seal_recall_and_wake(); });
   }
 
   void part_memory() {
@@ -176,7 +190,6 @@ class Run {
     world_->part();
     parted_ = true;
     memory_of_ = 0;
-    if (world_->direction(0).ring_read < world_->direction(0).ring_bytes) ++parted_with_unread_;
   }
 
   void kill(int side) {
@@ -217,7 +230,7 @@ class Run {
   // a deadlock.
   void yield() {
     std::vector<Party*> others = runnable();
-    if (!disturbed_) std::erase(others, &parties_.back());
+    if (!disturbed_) std::erase(others, &parties_[kFirstAgent]);
     switch_to(others.empty() ? nullptr : others.at(choices_.choose(static_cast<int>(others.size()))));
   }
 
@@ -241,7 +254,7 @@ class Run {
   std::unique_ptr<channel::Channel> channel_ = std::make_unique<channel::Channel>();
   std::vector<std::byte> other_memory_;
   std::unique_ptr<World> world_;
-  std::array<Party, 5> parties_;
+  std::array<Party, kFirstAgent + 2> parties_;
   Party* running_ = nullptr;
   Party* frozen_ = nullptr;  // the last to be interrupted: by default it runs only when no other can
   ucontext_t outside_{};
@@ -249,12 +262,15 @@ class Run {
   int steps_ = 0;
   bool disturbed_ = false;  // the agent has begun, or is needed
   bool killed_ = false;
+  bool has_successor_ = false;
   bool parted_ = false;
   int memory_of_ = 0;
 
   long schedules_ = 0;
   long on_both_paths_ = 0;
-  long parted_with_unread_ = 0;
+  long recalled_by_agent_ = 0;
+  long thawed_ = 0;
+  long taken_over_ = 0;
   long with_a_kill_ = 0;
 };
 
@@ -284,12 +300,12 @@ int main(int argc, char** argv) {
   const Flow in_step{{3, 5, 2}, 100, 0};
   const Flow streaming{{4, 510, 3, 6}, 400, 1000};
   const Flow brief{{3, 510}, 1000, 1000};
-  const std::vector<Scenario> scenarios{{"stream, with a copy", {streaming, {}}, false, true, true},
+  const std::vector<Scenario> scenarios{{"both ways, tight pool", {brief, brief}, false, true},
+                                        {"stream, with a drain", {streaming, {}}, false, true, true},
                                         {"requests, blocking", {in_step, {}}, false, false},
                                         {"requests, event loop", {in_step, {}}, true, false},
                                         {"stream, blocking", {streaming, {}}, false, false},
-                                        {"stream, event loop, tight pool", {streaming, {}}, true, true},
-                                        {"both ways, tight pool", {brief, brief}, false, true}};
+                                        {"stream, event loop, tight pool", {streaming, {}}, true, true}};
   for (const char* bound : std::span(argv + 1, argc - 1)) {
     for (const Scenario& scenario : scenarios)
       Run(scenario, static_cast<int>(std::strtol(bound, nullptr, 10))).explore();

@@ -7,6 +7,8 @@
 namespace nearwire::simulation {
 namespace {
 
+using channel::Recall;
+using channel::Run;
 using channel::step;
 
 constexpr uint64_t kWithheld = ~uint64_t{0} << 3;
@@ -39,6 +41,41 @@ struct Copy {
   }
 
   std::vector<unsigned char> bytes;
+};
+
+// The writer's socket, as a recall uses it.
+struct Socket {
+  [[nodiscard]] std::optional<uint32_t> given() const { return step(), direction.tcp_end.load(); }
+
+  // It may take only one byte, and then have no room.
+  long send(std::span<iovec> pieces) {
+    step();
+    if (std::exchange(is_full, false)) return 0;
+    std::vector<unsigned char> bytes;
+    for (const iovec& piece : pieces)
+      std::copy_n(static_cast<unsigned char*>(piece.iov_base), piece.iov_len, std::back_inserter(bytes));
+    is_full = bytes.size() > 1 && deviate();
+    if (is_full) bytes.resize(1);
+    if (direction.tcp_end + bytes.size() > direction.tcp.size()) fail("more was sent than was written");
+    std::ranges::copy(bytes, &direction.tcp[direction.tcp_end]);
+    direction.recalled += bytes.size();
+    if (party == Run::kAgentRecalls) direction.recalled_by_agent += bytes.size();
+    direction.tcp_end += bytes.size();
+    return std::ssize(bytes);
+  }
+
+  [[nodiscard]] bool is_locked_by_agent() const {
+    step();
+    if (!direction.is_locked_by_agent) direction.was_taken_over = true;
+    return direction.is_locked_by_agent;
+  }
+  static void push() {}
+  static void reset() { fail("an honest ring was reset"); }
+  void restore_linger() const { step(), direction.resets_on_close = false; }
+
+  Direction& direction;
+  Run party;
+  bool is_full = false;
 };
 
 }  // namespace
@@ -82,6 +119,10 @@ void World::notify(int side, channel::Requests requests, bool is_killed) {
 bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent) {
   Direction& direction = directions_.at(side);
   if (!writer.open(sent)) return false;
+  if (writer_of(side).run() == Run::kNone) {
+    direction.resets_on_close = true;
+    if (!channel::begin_run(ring(side), writer_of(side), sent)) return direction.resets_on_close = false;
+  }
   const channel::Writer::Draft draft = writer.reserve(size);
   if (!draft) return false;
   fill(writer.bytes_of(draft), size, side, direction.wrote);
@@ -94,28 +135,41 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
   return true;
 }
 
+void World::end_run(int side, channel::Writer& writer) {
+  Direction& direction = directions_.at(side);
+  if (writer_of(side).run() == Run::kNone) return;
+  writer.publish_unknown();
+  Socket socket{direction, Run::kWriterRecalls};
+  for (Recall outcome = Recall::kNoRoom; outcome != Recall::kDone;) {
+    outcome = channel::recall(views_.at(1 - side), ring(side), writer_of(side), socket.party, socket);
+    if (outcome == Recall::kBusy) block_until([&] { return !direction.is_locked_by_agent; });
+  }
+}
+
 void World::write(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
   channel::Writer writer(views_.at(1 - side), ring(side));
-  uint64_t sent = 0;
-  writer.publish_sent(sent);
+  writer.publish_sent(0);
   for (const uint32_t size : flow.writes) {
     direction.offered += size;
-    if (deviate() || !write_to_ring(side, writer, size, sent)) {
+    if (deviate() || !write_to_ring(side, writer, size, direction.tcp_end)) {
+      end_run(side, writer);
+      const size_t sent = direction.tcp_end;
       writer.publish_sent(sent + size);
       notify(side, channel::Requests::kClaim);
       fill(&direction.tcp.at(sent), size, side, direction.wrote);
-      sent += size;
-      direction.tcp_end = sent;
+      direction.tcp_end = sent + size;
     }
     direction.wrote += size;
     // Like a program that waits for an answer, which leaves a lost wake-up with nothing to hide it.
     block_until([&] { return direction.read + flow.ahead >= direction.wrote || direction.reader_is_dead; });
   }
   channel::seal(ring(side));
+  end_run(side, writer);
   notify(side, channel::Requests::kLeave);
   step();
-  direction.fin = true;
+  if (direction.resets_on_close) fail("a socket still resets on close after its run");
+  direction.has_ended = true;
 }
 
 void World::sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken) {
@@ -133,23 +187,33 @@ void World::sleep_in_event_loop(int side, uint64_t taken) {
   channel::want(doorbell, channel::Asker::kFirstSet, channel::Want::kBellAtOnce);
   channel::fence();
   if (doorbell.ready[0].load() == 0) {
-    block_until([&] { return direction.bell || direction.fin || direction.tcp_end > taken; });
+    block_until([&] { return direction.bell || direction.has_ended || direction.tcp_end > taken; });
     direction.bell = false;
   }
   doorbell.ready[0].exchange(0);
 }
 
 // As the guest's short path does.
-bool World::read_only_record(int side, channel::Reader& reader, const Flow& flow, size_t offset) {
+bool World::read_only_record(int side, channel::Reader& reader, const Flow& flow, uint64_t taken) {
   Direction& direction = directions_.at(side);
   const channel::Tail tail{ring(side).tail.load()};
   if (!event_loops_ || !tail.open() || tail.written() == reader.consumed()) return false;
   Copy copy;
   direction.being_read = channel::distance(reader.consumed(), tail.written());
   const uint32_t count = reader.read_only_record(tail, flow.read_size, copy);
-  compare(copy.bytes.data(), count, side, offset);
+  compare(copy.bytes.data(), count, side, taken + direction.ring_read);
   direction.ring_read += count;
   direction.being_read = 0;
+  return count > 0;
+}
+
+bool World::read_kernel(int side, const Flow& flow, uint64_t& taken) {
+  Direction& direction = directions_.at(side);
+  step();
+  block_until([&] { return direction.has_ended || direction.tcp_end > taken; });
+  const size_t count = std::min<size_t>(direction.tcp_end - taken, flow.read_size);
+  if (count > 0) compare(&direction.tcp.at(taken), count, side, taken + direction.ring_read);
+  taken += count;
   return count > 0;
 }
 
@@ -157,32 +221,34 @@ void World::read(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
   channel::Reader reader(views_.at(side), ring(side));
   uint64_t taken = 0;
-  bool is_frozen = false;  // the rest of the ring is then read from its copy
-  const auto offset = [&] { return taken + reader.collected() - (is_frozen ? 0 : reader.unread()); };
+  const auto offset = [&] { return taken + direction.ring_read; };
   reader.arm(taken);
   for (;; direction.read = offset()) {
-    if (read_only_record(side, reader, flow, offset())) continue;
+    if (read_only_record(side, reader, flow, taken)) continue;
     if (!reader.collect()) fail("an honest ring was taken for nonsense");
-    if (reader.unread() > 0 && !is_frozen) {
+    if (channel::is_frozen(ring(side))) {
+      if (writer_of(side).run() == Run::kNone) {
+        reader.skip_recalled();
+        if (reader.disarm()) reader.arm(taken);
+      } else if (!read_kernel(side, flow, taken)) {
+        if (!direction.is_reset) break;
+        if (!reader.collect() || !reader.thaw(taken - writer_of(side).given.load()))
+          fail("a dead writer's ring could not be thawed");
+        direction.was_thawed = true;
+      }
+    } else if (reader.unread() > 0) {
       Copy copy;
-      const size_t first = offset();
       direction.being_read = std::min(reader.unread(), flow.read_size);
       const long count = reader.read(flow.read_size, false, copy);
-      is_frozen = count == channel::kOvertaken;
-      if (is_frozen) continue;
-      if (count <= 0) fail("unread bytes could not be read");
-      compare(copy.bytes.data(), count, side, first);
-      direction.ring_read += count;
       direction.being_read = 0;
-    } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
+      if (count == channel::kOvertaken) continue;
+      if (count <= 0) fail("unread bytes could not be read");
+      compare(copy.bytes.data(), count, side, offset());
+      direction.ring_read += count;
+    } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.has_ended) && !deviate()) {
       event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
     } else if (reader.disarm()) {
-      step();
-      block_until([&] { return direction.fin || direction.tcp_end > taken; });
-      const size_t count = std::min<size_t>(direction.tcp_end - taken, flow.read_size);
-      if (count == 0) break;
-      compare(&direction.tcp.at(taken), count, side, offset());
-      taken += count;
+      if (!read_kernel(side, flow, taken)) break;
       reader.arm(taken);
     }
   }
@@ -190,28 +256,35 @@ void World::read(int side, const Flow& flow) {
   if (offset() > direction.offered) fail("more was read than was written");
 }
 
-void World::freeze_and_copy(int side) {
-  Copy copy;
-  channel::freeze(ring(side));
-  const uint32_t position = ring(side).consumed.load() & channel::kPositionMask;
-  const long count = channel::copy_frozen(views_.at(side), ring(side), SIZE_MAX, copy);
-  if (count < 0) fail("an honest ring could not be copied");
-  if (count > 0) compare(copy.bytes.data(), count, side, ring(side).tcp_taken.load() + position);
-  directions_.at(side).copied += count;
+void World::close_for_dead(int side) {
+  Direction& written = directions_.at(1 - side);
+  written.is_reset = written.resets_on_close.load();
+  if (!written.is_reset && written.tcp_end + written.ring_read + written.being_read < written.wrote)
+    fail("a FIN has overtaken bytes in a ring");
+  written.has_ended = true;
+  directions_.at(side).reader_is_dead = true;
 }
 
-void World::seal_and_wake() {
+void World::seal_recall_and_wake() {
+  const auto has_writer = [this](int side) { return !directions_.at(1 - side).reader_is_dead; };
+  for (const int side : {0, 1}) channel::seal(ring(side));
   for (const int side : {0, 1}) {
     Direction& direction = directions_.at(side);
-    // The agent sets linger on the reader's socket unless this count is 0.
-    if (channel::seal(ring(side)) == 0 && direction.ring_read + direction.being_read < direction.ring_bytes)
-      fail("a seal missed unread bytes");
+    if (direction.tcp.empty() || !has_writer(side)) continue;
+    Socket socket{direction, Run::kAgentRecalls};
+    direction.is_locked_by_agent = true;
+    while (channel::recall(views_.at(side), ring(side), writer_of(side), socket.party, socket) ==
+           Recall::kNoRoom) {
+    }
+    direction.is_locked_by_agent = false;
+    if (writer_of(side).run() != Run::kNone && channel::has_unread(ring(side))) channel::freeze(ring(side));
   }
   for (const int side : {0, 1}) {
+    Direction& direction = directions_.at(side);
     channel::find_sleepers(ring(side).sleeping, channel::Requests::kLeave);
     step();
-    ++directions_.at(side).futex_wakes;
-    directions_.at(side).bell = true;
+    ++direction.futex_wakes;
+    direction.bell = true;
   }
 }
 

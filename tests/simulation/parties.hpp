@@ -7,8 +7,8 @@
 #include <functional>
 #include <vector>
 
-#include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/channel/recall.hpp"
 #include "protocol/channel/waking.hpp"
 #include "protocol/channel/writer.hpp"
 
@@ -30,7 +30,10 @@ struct Flow {
 struct Direction {
   std::vector<unsigned char> tcp;
   std::atomic<size_t> tcp_end = 0;
-  std::atomic<bool> fin = false;
+  std::atomic<bool> has_ended = false;  // by a FIN or a reset
+  std::atomic<bool> is_reset = false;
+  std::atomic<bool> resets_on_close = false;
+  std::atomic<bool> is_locked_by_agent = false;
   std::atomic<uint32_t> futex_wakes = 0;
   std::atomic<bool> bell = false;
 
@@ -41,7 +44,10 @@ struct Direction {
   std::atomic<size_t> ring_bytes = 0;
   std::atomic<size_t> ring_read = 0;
   std::atomic<size_t> being_read = 0;  // copied by a read that has not returned
-  std::atomic<size_t> copied = 0;
+  std::atomic<size_t> recalled = 0;
+  std::atomic<size_t> recalled_by_agent = 0;
+  std::atomic<bool> was_taken_over = false;  // from an agent that had died in its recall
+  std::atomic<bool> was_thawed = false;
 };
 
 class World {
@@ -51,20 +57,21 @@ class World {
 
   // `side` is the reader's, here and below. Call before any party starts.
   void expect(int side, const Flow& flow);
+  // As if the writer had already said that it has nothing on TCP, so that its first write takes the ring.
+  void warm_up(int side) { channel::Writer(views_.at(1 - side), ring(side)).publish_sent(0); }
   void write(int side, const Flow& flow);
   void read(int side, const Flow& flow);
 
-  // As at a fork, while another thread reads the sealed ring.
-  void freeze_and_copy(int side);
   // Someone seals the ring, and is killed before waking anybody. No agent hears of that.
   void kill_sealer(int side);
 
-  void seal_and_wake();
+  void seal_recall_and_wake();
   void reclaim_and_grant_again();
   // The kernel closes the sockets of a process that has died.
-  void close_for_dead(int side) {
-    directions_.at(1 - side).fin = true;
-    directions_.at(side).reader_is_dead = true;
+  void close_for_dead(int side);
+  // Likewise, and that drops its locks.
+  void close_for_dead_agent() {
+    for (Direction& direction : directions_) direction.is_locked_by_agent = false;
   }
   // From now on neither side's wake-ups reach the other.
   void part() { parted_ = true; }
@@ -73,8 +80,12 @@ class World {
 
  private:
   channel::Ring& ring(int side) { return channel_.slots[0].ring[side]; }
+  channel::End& writer_of(int side) { return channel_.end(0, 1 - side); }
   bool write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent);
-  bool read_only_record(int side, channel::Reader& reader, const Flow& flow, size_t offset);
+  void end_run(int side, channel::Writer& writer);
+  // False at the stream's end.
+  bool read_kernel(int side, const Flow& flow, uint64_t& taken);
+  bool read_only_record(int side, channel::Reader& reader, const Flow& flow, uint64_t taken);
   // If `is_killed`, the caller dies before its system calls.
   void notify(int side, channel::Requests requests, bool is_killed = false);
   void sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken);

@@ -36,11 +36,24 @@ BUGS = {
         "!ring_->consumed.replace(consumed_, (consumed_ + done) & kPositionMask)",
         "ring_->consumed.store(consumed_ + done), false",
     ),
-    "a copy of a ring that is not frozen": (
-        "freezing.hpp",
+    "a recall of a ring that is not frozen": (
+        "recall.hpp",
         "ring.consumed.fetch_or(Ring::kFrozen);",
         "ring.consumed.load();",
     ),
+    "a resumed recall that starts again": (
+        "recall.hpp",
+        "uint32_t sent = *given - writer.given.load();",
+        "uint32_t sent = 0;",
+    ),
+    "two recalls at once": ("recall.hpp", "if (is_others || ", "if ("),
+    "a clean close in the middle of a recall": (
+        "recall.hpp",
+        "if (outcome != Recall::kNoRoom) socket.restore_linger();",
+        "socket.restore_linger();",
+    ),
+    "a run on a frozen ring": ("recall.hpp", " || is_frozen(ring) || has_unread(ring)", ""),
+    "a thaw that repeats bytes": ("reader.hpp", "(sent > 0 && !pass(sent))", "false"),
     "a chunk taken without a swap": (
         "pool.hpp",
         "if (!channel.free_chunks[block].replace(free, rest)) return kNoChunk;",

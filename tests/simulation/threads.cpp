@@ -45,7 +45,7 @@ int main() {
       simulation::block_until([&] { return world.direction(0).read > bytes; });
       world.reclaim_and_grant_again();
     }
-    world.seal_and_wake();
+    world.seal_recall_and_wake();
     threads.clear();
     ring_bytes += world.direction(0).ring_bytes + world.direction(1).ring_bytes;
   }

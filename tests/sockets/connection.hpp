@@ -1,7 +1,6 @@
 // Real connections over the loopback interface of a namespace of the test's own.
 #pragma once
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -9,7 +8,6 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "protocol/wire/marks.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::sockets {
@@ -30,12 +28,6 @@ inline Endpoint name_of(int socket) {
   socklen_t size = sizeof name;
   EXPECT_EQ(getsockname(socket, reinterpret_cast<sockaddr*>(&name), &size), 0);
   return Endpoint::from(name);
-}
-
-// As a guest would.
-inline void set_mark(int socket, wire::MarkField field) {
-  const struct flock lock { F_RDLCK, SEEK_SET, field.start, 1, 0 };
-  ASSERT_EQ(fcntl(socket, F_OFD_SETLK, &lock), 0);
 }
 
 struct Family {

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "agent/repair/repair.hpp"
 #include "connection.hpp"
 
 namespace nearwire::sockets {
@@ -15,6 +14,10 @@ uint64_t cookie_of(int socket) {
   return cookie;
 }
 
+Flow servers_flow(const Connection& connection) {
+  return {name_of(connection.server), name_of(connection.client)};
+}
+
 class DiagTest : public testing::TestWithParam<Family> {
   void SetUp() override { enter_fresh_namespace(); }
 };
@@ -22,7 +25,7 @@ class DiagTest : public testing::TestWithParam<Family> {
 TEST_P(DiagTest, FindsOneEndByFlowAndCookie) {
   const Connection connection(GetParam());
   Diag diag;
-  const Flow flow = flow_of(connection.server);
+  const Flow flow = servers_flow(connection);
   const auto found = diag.find(flow, cookie_of(connection.server));
   ASSERT_TRUE(found);
   struct stat inode {};
@@ -59,7 +62,7 @@ TEST_P(DiagTest, ADestroyedSocketGivesItsBytesAndThenAnError) {
   const Connection connection(GetParam());
   ASSERT_EQ(write(connection.client, "abc", 3), 3);
   Diag diag;
-  const TcpSocket server = diag.find(flow_of(connection.server)).value();
+  const TcpSocket server = diag.find(servers_flow(connection)).value();
   EXPECT_TRUE(diag.destroy(server));
   EXPECT_FALSE(diag.destroy(server));
   char bytes[8];

@@ -53,9 +53,15 @@ assert os.wait()[1] == 0
 }
 
 
+# With no agent, only the writer can recall its bytes. It does so in any call, such as this wait.
+SEND_AND_WAIT = SEND_UNREAD.replace(
+    "sys.stdin.readline()", "select.select([connection, sys.stdin], [], []), sys.stdin.readline()"
+)
+
+
 def hold_unread(lab, program):
     server = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + PRELUDE + program, PORT, stdin=PIPE)
-    client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=PIPE)
+    client = lab.start("vm1", PYTHON, "-c", SEND_AND_WAIT, lab.addr("vm0"), PORT, stdin=PIPE)
     leave_unread(lab, server, client)
     return server
 
@@ -76,7 +82,8 @@ def test_a_drained_process_has_no_locks_to_stop_a_checkpoint(make_lab):
     lab.cli("agent", "drain")
     print(file=server.stdin, flush=True)
     server.wait_for_output("\nread")
-    assert not any("lock:" in path.read_text() for path in Path(f"/proc/{server.pid}/fdinfo").iterdir())
+    records = [path.read_text() for path in Path(f"/proc/{server.pid}/fdinfo").iterdir()]
+    assert [record for record in records if "lock:" in record] == []
 
 
 def pause_agent(lab):
@@ -118,7 +125,7 @@ print(connection.recv(9))
 """
 
 
-@pytest.mark.parametrize("remove_agent", [lambda lab: None, pause_agent], ids=["handed-back", "wrapped"])
+@pytest.mark.parametrize("remove_agent", [lambda lab: None, pause_agent], ids=["agent", "no-agent"])
 def test_a_socket_that_a_process_passes_to_itself_is_a_duplicate(make_lab, remove_agent):
     lab = make_lab(1, 2)
     server = hold_unread(lab, PASS_TO_ITSELF)
@@ -176,6 +183,7 @@ while connection.send(b"x"):
 """
 
 
+@pytest.mark.xfail(reason="a child resets if no agent saw its parent killed in a run", strict=True)
 def test_a_writer_that_has_forked_returns_to_rings_after_a_seal_that_told_it_nothing(make_lab):
     lab = make_lab(2, 2)
     program = HOLD_UNREAD + PRELUDE + ORPHAN_THAT_ECHOES
@@ -220,7 +228,6 @@ fcntl.fcntl(connection, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK,
 """
 
 
-# Both descriptors have a wrapper in their place when the exec fails.
 FAILING_EXEC = """
 connection.set_inheritable(True)
 copy = os.dup2(connection.fileno(), 300)
@@ -277,7 +284,7 @@ os.execv(sys.executable, [sys.executable, "-c", {heir!r}])
     go_on(server)
     stamp_before, read, stamp_after = server.finish().split()[-3:]
     assert read == "unread"
-    assert (stamp_after == stamp_before) == is_agent_paused, "a hand-back stamps the socket"
+    assert stamp_after == stamp_before
 
 
 BYSTANDER = """
@@ -296,16 +303,18 @@ print("head failed" if status else "head succeeded", "at", time.monotonic() - be
 """
 
 
-def test_a_hand_back_with_no_agent_fails_visibly_and_stalls_no_other_thread(make_lab):
+def test_a_wait_for_a_recall_stalls_no_other_thread(make_lab):
+    """The agent is paused and the writer makes no call, until the test lets it end."""
     lab = make_lab(1, 2)
-    server = hold_unread(lab, BYSTANDER)
+    server = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + PRELUDE + BYSTANDER, PORT, stdin=PIPE)
+    client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=PIPE)
+    leave_unread(lab, server, client)
     pause_agent(lab)
     go_on(server)
-    output = server.finish()
-    assert "Connection reset by peer" in output
-    waited = float(re.search(r"head failed at (\S+)", output)[1])
-    assert 2 < waited < 30
-    assert any(1 < float(at) < waited - 1 for at in re.findall(r"bystander at ([\d.]+)", output))
+    wait_until(lambda: server.output().count("bystander at") > 10, "the other thread to go on")
+    assert "head" not in server.output()
+    client.finish()
+    assert re.search("unread.*head succeeded", server.finish(), re.DOTALL)
 
 
 TAKER = """

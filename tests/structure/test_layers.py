@@ -55,15 +55,14 @@ SHARED = {"common", "channels", "messages"}
 AGENTS_LAYERS = {
     "common": set(),
     "processes": set(),
-    "repair": set(),
     "placement": set(),
     "channels": {"common"},
     "messages": {"common", "channels"},
     "fleet": {"processes"},
-    "local": SHARED | {"processes", "repair", "placement"},
+    "local": SHARED | {"processes", "placement"},
     "broker": SHARED | {"fleet"},
     "serial": SHARED | {"fleet"},
-    "inside": SHARED | {"serial", "local", "processes", "repair", "placement", "fleet"},
+    "inside": SHARED | {"serial", "local", "processes", "placement", "fleet"},
     "qemu": SHARED | {"serial", "broker", "local", "processes", "fleet", "reports"},
     "reports": SHARED | {"broker", "local", "processes"},
 }

@@ -8,7 +8,8 @@ from pathlib import Path
 from harness import BUILD, skip_for_want_of, sole_use_of
 
 RELEASE_0_4_0 = "88c8cce"
-RELEASES = {"0.4.0": RELEASE_0_4_0}
+RELEASE_0_5_0 = "940fafa"
+RELEASES = {"0.4.0": RELEASE_0_4_0, "0.5.0": RELEASE_0_5_0}
 REPOSITORY = Path(__file__).resolve().parents[2]
 
 

@@ -1,9 +1,11 @@
-"""For tests of bytes that are left unread in a ring, and of their hand-back."""
+"""For tests of bytes that are left unread in a ring, and of their recall."""
 
+import contextlib
 import json
 import os
 import select
 import signal
+import subprocess
 import time
 
 from harness import wait_until
@@ -39,8 +41,29 @@ def leave_unread(lab, reader, writer):
     assert listing.split()[0] == "0", "the unread bytes are not in a ring"
 
 
+@contextlib.contextmanager
+def watch_for_recall(worker):
+    """Yields a function that says whether the worker has begun one, as its new table of descriptors shows.
+
+    The tracer also draws the recall out to some milliseconds.
+    """
+    words = ["strace", "-f", "-etrace=close_range", f"-p{worker}"]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, bufsize=0) as tracer:
+        said = bytearray(tracer.stderr.readline())
+
+        def has_begun():
+            if select.select([tracer.stderr], [], [], 0.001)[0]:
+                said.extend(tracer.stderr.read(4096))
+            return b"close_range(" in said
+
+        try:
+            yield has_begun
+        finally:
+            tracer.kill()
+
+
 def strike_in_hand_back(lab, host, blow, delay, is_over, begin=lambda: None):
-    """Signals the host's worker `delay` seconds into a hand-back, and waits for it to end.
+    """Signals the host's worker `delay` seconds into a recall, and waits for it to end.
 
     Returns False if none was seen between `begin()` and `is_over()`.
     """
@@ -51,12 +74,12 @@ def strike_in_hand_back(lab, host, blow, delay, is_over, begin=lambda: None):
         return status.returncode == 0 and json.loads(status.stdout)["hosts"][0].get("worker_pid")
 
     try:
-        with open(os.pidfd_open(wait_until(find_worker, "an agent")), "rb") as worker:
+        pid = wait_until(find_worker, "an agent")
+        with open(os.pidfd_open(pid), "rb") as worker, watch_for_recall(pid) as has_begun:
             begin()
-            while not any(folder.glob("live/hand-backs/v*[0-9]")):
+            while not has_begun():
                 if is_over():
                     return False
-                time.sleep(0.0001)
             time.sleep(delay)
             signal.pidfd_send_signal(worker.fileno(), blow)
             return bool(select.select([worker], [], [], 30)[0])

@@ -1,15 +1,20 @@
-"""Fixtures for tests that begin under the last release."""
+"""Fixtures for tests that begin under an earlier release."""
 
 import contextlib
 
 import harness
 import pytest
-from releases import RELEASE_0_4_0, build_of, install
+from releases import RELEASES, build_of, install
 
 
 @pytest.fixture(scope="module")
-def release():
-    return build_of(RELEASE_0_4_0)
+def release(request):
+    """It is 0.4.0 unless `begins_under` names others."""
+    return build_of(RELEASES[getattr(request, "param", "0.4.0")])
+
+
+def begins_under(*versions):
+    return pytest.mark.parametrize("release", versions, indirect=True)
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msgh
   std::array parts{message->msg_iov[0], iovec{unknown.data(), unknown.size()}};
   Type type{};
   std::memcpy(&type, parts[0].iov_base, sizeof type);
-  if (type != Type::kChallenge && type != Type::kHandedBack) send_with_descriptor(socket, parts[1]);
+  if (type != Type::kChallenge) send_with_descriptor(socket, parts[1]);
   msghdr longer = *message;
   longer.msg_iov = parts.data();
   longer.msg_iovlen = parts.size();

@@ -7,7 +7,7 @@ import subprocess
 
 import harness
 from agent_helpers import start_echo
-from earlier import lab_of_release, release  # noqa: F401
+from earlier import begins_under, lab_of_release, release  # noqa: F401
 from harness import BUILD, wait_until
 from releases import install
 
@@ -54,6 +54,7 @@ def hosts_of(lab):
     return json.loads(lab.cli("status", "--json").stdout)["hosts"]
 
 
+@begins_under("0.5.0")
 def test_no_request_is_lost(lab_of_release, folder, monkeypatch):  # noqa: F811
     with lab_of_release(HOSTS, VMS) as lab:
         shop = Shop(lab, folder)

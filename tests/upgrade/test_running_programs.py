@@ -7,7 +7,7 @@ import subprocess
 import harness
 import pytest
 from agent_helpers import ECHO_PEER, PORT, channels_of, connections, host0, start_echo, wait_for_path
-from earlier import lab_of_release, release  # noqa: F401
+from earlier import begins_under, lab_of_release, release  # noqa: F401
 from harness import BUILD, PYTHON, wait_until
 from releases import install
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
@@ -28,15 +28,18 @@ def old_lab(lab_of_release):  # noqa: F811
 
 def upgrade(lab, folder, how):
     worker = host0(lab)["worker_pid"]
+    lab.cli("agent", "drain")  # as the package does
     install(BUILD, folder)
     if how == "kill":  # between the installation and the reload
         os.kill(worker, signal.SIGKILL)
         wait_until(lambda: host0(lab)["worker_pid"] != worker, "the next worker")
     lab.cli("agent", "reload")
+    lab.cli("agent", "undrain")
     assert os.path.samefile(f"/proc/{host0(lab)['worker_pid']}/exe", folder / "lib/nearwire/nearwire")
 
 
 @pytest.mark.parametrize("how", ["reload", "kill"])
+@begins_under("0.5.0")
 def test_a_busy_connection_goes_on_and_can_migrate(old_lab, folder, how):
     client = start_echo(old_lab)
     wait_for_path(old_lab, "vm0", "shm")
@@ -49,6 +52,7 @@ def test_a_busy_connection_goes_on_and_can_migrate(old_lab, folder, how):
 
 @pytest.mark.parametrize("how", ["reload", "kill"])
 @pytest.mark.parametrize("reader_does", ["read", "exec", "die"])
+@begins_under("0.5.0")
 def test_bytes_that_were_unread_are_read_or_bring_a_reset(old_lab, folder, how, reader_does):
     step = {
         "read": "print(connection.recv(100).decode())",
@@ -68,6 +72,7 @@ def test_bytes_that_were_unread_are_read_or_bring_a_reset(old_lab, folder, how, 
     assert writer.finish().strip() == ("reset" if reader_does == "die" else "b''")
 
 
+@begins_under("0.5.0")
 def test_new_programs_keep_their_rings_in_a_reload_by_the_old_supervisor(old_lab, folder, monkeypatch):
     upgrade(old_lab, folder, "reload")
     with monkeypatch.context() as patch:
@@ -82,6 +87,7 @@ def test_new_programs_keep_their_rings_in_a_reload_by_the_old_supervisor(old_lab
 
 
 @pytest.mark.parametrize("how", ["reload", "kill"])
+@begins_under("0.5.0")
 def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, folder, how):
     lab = old_lab
     server = lab.serve("vm1", PORT, PYTHON, "-c", ECHO_IN_POLL, PORT)
@@ -96,6 +102,7 @@ def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, 
     client.finish()
 
 
+@begins_under("0.4.0", "0.5.0")
 def test_what_the_release_stored_opens_whole_and_again_after_going_back(
     old_lab, release, folder  # noqa: F811
 ):

@@ -76,8 +76,8 @@ class Port : public testing::Test {
 TEST_F(Port, AVmNamesOnlyItsOwnSessions) {
   const SessionId session = begin_session();
   EXPECT_EQ(RemoteLocal::origin_of(static_cast<uint64_t>(session)), kStay);
-  say(to_broker::Taking{2, {SessionId{1}}, 5});
-  EXPECT_EQ(std::get<to_broker::Taking>(heard.at(0)).holders, std::vector{session});
+  say(to_broker::AskedRecall{VmId{99}, wire::RecallSocket{.cookie = 5}});
+  EXPECT_EQ(std::get<to_broker::AskedRecall>(heard.at(0)).vm, kOwnVm);
   host->hear(to_local::Examine{kOwnVm, {{1, session, {}, {}, true}}});
   settle();
   EXPECT_EQ(std::get<to_local::Examine>(to_vm.back()).items.at(0).session, SessionId{1});
@@ -105,17 +105,16 @@ TEST_F(Port, AFindingCountsOnlyForTheOfferThatWasAskedAbout) {
   EXPECT_FALSE(answer.findings.at(0).in_host);
 }
 
-TEST_F(Port, AVmAnswersOnlyForItsOwnSideOfASeal) {
+TEST_F(Port, OnlyItsOwnTicketEndsAVmsPartOfASeal) {
   const SessionId session = begin_session();
   const auto file = std::make_shared<ChannelFile>(make_channel_memfd({}).get());
   host->assign({9, 1, 1, 0}, file->memory());
-  host->hear(to_local::BeginSeal{9, 1, {session, KeptSlots(file), {}}});
-  for (const to_broker::ReadersSet claim : {to_broker::ReadersSet{9, 0}, {8, 1}, {9, 2}}) say(claim);
-  EXPECT_TRUE(heard.empty());
-  say(to_broker::ReadersSet{9, 1});
-  EXPECT_EQ(heard.size(), 1U);
+  host->hear(to_local::BeginSeal{session, KeptSlots(file), {}, 9, 1});
+  settle();
+  const Ticket ticket = std::get<serial::BeginSeal>(to_vm.back()).slots.ticket;
+  for (const Ticket other : {ticket - 1, ticket + 1}) say(serial::Released{other});
   EXPECT_EQ(file->slot_errands, 1);
-  say(serial::Released{std::get<serial::BeginSeal>(to_vm.back()).slots.ticket});
+  say(serial::Released{ticket});
   EXPECT_EQ(file->slot_errands, 0);
 }
 
@@ -181,7 +180,7 @@ INSTANTIATE_TEST_SUITE_P(
         line_of(to_broker::Began{kOwnVm, SessionId{1}, 100}),
         line_of(to_broker::Said{SessionId{1}, wire::Mapped{.side = 2, .accepted = 1, .channel = 1}}),
         line_of(to_broker::Said{SessionId{1}, wire::Mapped{wire::Type::kGrow, 2, 1, 1}}),
-        line_of(to_broker::Unread{kOwnVm, {.side = 2, .slot = 0, .channel = 1}})));
+        line_of(to_broker::AskedRecall{kOwnVm, wire::Recall{.side = 2, .slot = 0, .channel = 1}})));
 
 }  // namespace
 }  // namespace nearwire::agent

@@ -12,18 +12,6 @@ from talkers import CLIENT, ECHO_SERVER
 REDIS = ["redis-server", "redis-benchmark", "redis-cli"]
 
 # It tries the agent's two addresses as the library does, until it gets a line.
-CALLER = """
-import select, socket, sys
-def answers(name):
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as door:
-        return door.connect_ex(b"\\0" + name) == 0
-misses = 0
-print("calling", flush=True)
-while not select.select([sys.stdin], [], [], 0)[0]:
-    misses += not (answers(b"nearwire-agent") or answers(b"nearwire-parting"))
-print(misses, "misses")
-"""
-
 BLOCKING_THREADS = """
 def talk(end):
     before = segments(end)
@@ -154,16 +142,6 @@ def test_a_vms_own_firewall_is_kept_informed(vms):
     vms[0].run("sysctl", f"{setting}=3", plain=True)
     assert run_client(vms, OFTEN_PROBED) == "probed\n"
     vms[0].run("sysctl", f"{setting}=432000", plain=True)
-
-
-def test_a_hand_back_always_finds_a_door(vms):
-    caller = vms[0].start(PYTHON, "-S", "-c", CALLER, plain=True)
-    assert caller.read_line() == "calling\n"
-    for _ in range(10):
-        vms[0].depart()
-        vms[0].arrive()
-    caller.tell("stop")
-    assert caller.wait() == "0 misses\n"
 
 
 def test_status_and_ss_show_the_vms(vms):

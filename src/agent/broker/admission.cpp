@@ -63,7 +63,8 @@ fleet::MonitoredVm Registry::monitored(const Vm& vm) {
           vm.netns ? vm.netns->descriptor.get() : -1,
           vm.spec.pid,
           vm.admission,
-          vm.forward};
+          vm.forward,
+          std::bind_front(&CrashNotice::give, vm.crash_notice)};
 }
 
 bool Registry::has_owner(const control::VmSpec& spec) const {
@@ -90,8 +91,11 @@ void Registry::restore(const Records& stored) {
     vm.found_dead_ms = dead.found_ms;
     vm.row = RecordTable::key_of(RecordTable::List::kUnseenDeaths, dead.vm);
   }
-  for (const VmRecord& record : stored.released)
-    restore(record, record.stragglers.empty() ? State::kReleased : State::kLingering);
+  for (const VmRecord& record : stored.released) {
+    record.stragglers.empty()
+        ? restore(record, State::kReleased)
+        : with_.records.erase(RecordTable::key_of(RecordTable::List::kReleased, record));
+  }
   for (const VmRecord& record : stored.vms)
     restore(record, record.departed ? State::kDepartedEarlier : State::kRecovering);
   to_local::Recover recovery;
@@ -129,7 +133,6 @@ void Registry::restore(const VmRecord& record, State state) {
     vm.row = row;
     give_door(vm, std::move(door));
     if (is_registered) settle_addresses(vm);
-    apply(vm, Event::kRestore);
   } catch (const std::exception& error) {
     log::warning("vm_not_restored", {{"vm", record.spec.name}, {"error", error.what()}});
     with_.records.erase(row);
@@ -257,7 +260,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives, bo
   const bool stays_away = admitted.is_away() && !arrives;
   if (!is_new && !stays_away && !admitted.has_door) {
     base::Descriptor door = try_door(*admitted.netns, spec.name);
-    carry_out(admitted, life::Effect::kShutDoors);
+    carry_out(admitted, life::Effect::kShutDoor);
     give_door(admitted, std::move(door));
     if (admitted.is_away()) admitted.addresses.clear();
     if (admitted.is_away() || admitted.has_door)

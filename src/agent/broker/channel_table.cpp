@@ -82,6 +82,16 @@ bool ChannelTable::is_too_quiet(const Party& party, const wire::Offer& offer, co
 }
 
 void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
+  for (const int side : {0, 1}) {
+    RecalledSockets& recalled = parties[side]->vm.recalled;
+    if (!recalled.contains(pair[side].cookie)) continue;
+    const std::array owners{parties[0]->weak_from_this(), parties[1]->weak_from_this()};
+    return recalled.when_over(pair[side].cookie, [this, owners, pair] {
+      for (const int each : {0, 1}) {
+        if (const auto party = owners[each].lock()) unplaced_(*party, pair[each]);
+      }
+    });
+  }
   HeldChannel::Ends ends{{{parties[0], pair[0].lane}, {parties[1], pair[1].lane}}};
   // An adopted channel keeps the sides that an earlier agent chose, so both orders are tried.
   HeldChannel* channel = find_with_room(ends);
@@ -252,11 +262,15 @@ void ChannelTable::mapped(Party& party, const wire::Mapped& message) {
   drop(*channel, Reason::kDescriptors);
 }
 
-// It may come from a forked child, which has no part in the channel's parties.
-void ChannelTable::unread(const Vm& vm, const wire::Unread& message) {
+void ChannelTable::recall(const Vm& vm, const wire::Recall& message) {
   const auto found = channels_.find(message.channel);
   if (found != channels_.end() && &found->second->vm(message.side) == &vm)
-    found->second->note_unread(message.slot, 1 - message.side);
+    found->second->recall_peer(message.slot, message.side);
+}
+
+void ChannelTable::recall(const Vm& vm, const wire::RecallSocket& message) {
+  const auto found = vm.slots.find(message.cookie);
+  if (found != vm.slots.end()) found->second.channel->recall_both(found->second.slot, found->second.side);
 }
 
 void ChannelTable::widen(Party& party, const wire::Widen& message) {
@@ -327,7 +341,7 @@ void ChannelTable::seal_all_of(const Party& party) {
   while (by_party_.contains(&party)) {
     std::unique_ptr<HeldChannel> channel = drop(**by_party_.at(&party).channels.begin());
     const int reader = channel->ends()[0].party == &party ? 1 : 0;
-    if (party.vm.is_away() || channel->vm(reader).is_away() || !channel->has_unread(reader)) continue;
+    if (party.vm.is_away() || channel->vm(reader).is_away() || !channel->has_stake(reader)) continue;
     const Party* const key = channel->ends()[reader].party;
     ended_.emplace(key, Ended{std::move(channel), reader, &party.vm});
     tick_within(kTick);
@@ -462,7 +476,7 @@ void ChannelTable::watch_for_stalls() {
   next_watch_.async_wait([this](std::error_code cancelled) {
     if (cancelled || channels_.empty()) return;
     if (!watching_.is_under_way())
-      watching_.begin(kTick / 4, [](const auto& held) { held->report_stalls(); });
+      watching_.begin(kTick / 4, [](const auto& held) { held->recall_stalled(); });
     watch_for_stalls();
   });
 }

@@ -38,19 +38,19 @@ class ChannelTable {
   void place(std::array<Party*, 2> parties, Pair pair);
   void mapped(Party& party, const wire::Mapped& message);
   void grow(Party& party, const wire::Grow& message);
-  void unread(const Vm& vm, const wire::Unread& message);
+  void recall(const Vm& vm, const wire::Recall& message);
+  static void recall(const Vm& vm, const wire::RecallSocket& message);
   void widen(Party& party, const wire::Widen& message);
   void probe(Party& party, const wire::Probe& message);
   void unanswered(Party& party, const to_broker::Unanswered& message);
   Probing& probing() { return probing_; }
-  void readers_set(const to_broker::ReadersSet& message) { commons_.sealing.hear(message); }
 
   // Takes over a channel that an earlier agent made for those two processes, which are by side.
   void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, std::array<Party*, 2> parties);
   // The party's process has called, and still has the channels that were adopted for it.
   void resume(Party& party);
 
-  // A channel in which the other process has bytes to read stays in the budget until that has left it.
+  // A channel in which the other process has a stake stays in the budget until that has left it.
   void seal_all_of(const Party& party);
   // Unmaps the channels that the VM's ended parties have left. The agent may map nothing of a departed VM.
   void note_departure(const Vm& vm);
@@ -61,7 +61,7 @@ class ChannelTable {
 
   [[nodiscard]] const Channels& all() const { return channels_; }
   [[nodiscard]] std::vector<const HeldChannel*> of(const Party& party) const;
-  // Those that are sealed, and kept for their unread bytes.
+  // Those that are sealed, and kept for their readers.
   [[nodiscard]] std::vector<const HeldChannel*> ended() const;
   [[nodiscard]] const LeaseSigner& signer() const { return commons_.signer; }
 
@@ -82,7 +82,7 @@ class ChannelTable {
     std::shared_ptr<Share> share = std::make_shared<Share>(std::make_shared<Quota>(0));
     size_t channels = 0;
   };
-  // A sealed channel whose pages hold bytes for one side. The other's party and VM may be gone.
+  // A sealed channel in which one side has a stake. The other's party and VM may be gone.
   struct Ended {
     std::unique_ptr<HeldChannel> channel;
     int reader;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/channels/waking.hpp"
+#include "agent/channels/ending.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/wire/mailbox.hpp"
 
@@ -11,7 +11,7 @@ namespace {
 
 using channel::Channel;
 using channel::Header;
-using channel::Tenancy;
+using channel::Hold;
 
 constexpr int64_t kPage = 4096;
 
@@ -20,8 +20,8 @@ constexpr int64_t control_bytes(size_t slots) {
   if (slots <= Channel::kEarlySlots) return kPage;
   const size_t later = slots - Channel::kEarlySlots;
   const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
-  const int64_t first = offsetof(Channel, later_tenancies) / kPage;
-  const int64_t last = (offsetof(Channel, later_tenancies) + later * 2 * sizeof(Tenancy) - 1) / kPage;
+  const int64_t first = offsetof(Channel, later_ends) / kPage;
+  const int64_t last = (offsetof(Channel, later_ends) + later * 2 * sizeof(channel::End) - 1) / kPage;
   return (std::min(last_of_slots + 1, first) + last - first + 1) * kPage;
 }
 static_assert(control_bytes(1) == HeldChannel::kFirstControlBytes);
@@ -49,7 +49,14 @@ HeldChannel::HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::s
       between_vms_(funding.between_vms),
       control_(vm(funding.founder).founding_memory, kFirstControlBytes),
       descriptors_(vm(funding.founder).descriptors),
-      pool_(file_, commons.file_errands, accounts_of(ends, funding)) {}
+      pool_(file_, commons.file_errands, accounts_of(ends, funding)),
+      recalls_(std::make_shared<SlotRecalls>(commons.loop, file_, std::array{ends[0].party, ends[1].party})) {
+  for (const auto& notice : crash_notices_) notice->add(memory().header);
+}
+
+HeldChannel::~HeldChannel() {
+  for (const auto& notice : crash_notices_) notice->remove(memory().header);
+}
 
 void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor) {
   const auto enclose = [](base::Descriptor& one) {
@@ -71,16 +78,33 @@ void HeldChannel::adopt() {
   pool_.adopt();
   for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
     add_lease(commons_.signer.read(memory(), id_, slot));
-  const std::vector<uint32_t> slots = live_slots();
-  for (const int side : {0, 1}) {
-    for (const uint32_t slot : slots) end_loan(end_of(slot, side));
-    see_to_unread(side, slots);
+  for (const uint32_t slot : live_slots()) {
+    for (const int side : {0, 1}) memory().end(slot, side).is_borrowed.store(0);
+    index_sockets(slot);
+    recalls_->take_over(ends_of(slot));
   }
 }
 
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
-  Tenancy& tenancy = memory().tenancy(slot, side);
-  return {&tenancy.state, &tenancy.descriptor, leases_[slot].ends[side].cookie};
+  return {&memory(), slot, static_cast<uint32_t>(side), leases_[slot].ends[side].cookie};
+}
+
+// A socket that has left one slot may have another by now.
+void HeldChannel::index_sockets(uint32_t slot) {
+  for (const SlotEnd& end : ends_of(slot)) {
+    if (end.cookie != kNoCookie && !end.shared().has_left())
+      ends_[end.side].party->vm.slots[end.cookie] = {this, static_cast<uint16_t>(slot),
+                                                     static_cast<uint16_t>(end.side)};
+  }
+}
+
+void HeldChannel::forget_sockets(uint32_t slot) {
+  for (const int side : {0, 1}) {
+    auto& index = vm(side).slots;
+    const auto found = index.find(leases_[slot].ends[side].cookie);
+    if (found != index.end() && found->second.channel == this && found->second.slot == slot)
+      index.erase(found);
+  }
 }
 
 std::vector<uint32_t> HeldChannel::live_slots() const {
@@ -115,9 +139,11 @@ bool HeldChannel::make_room() {
   unreaped_ = 0;
   const bool may_free = file_->slot_errands == 0;
   for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    bool& is_live = leases_[slot].is_live;
-    is_live = is_live && !(may_free && channel::slot_is_vacated(memory(), slot));
-    used += is_live ? 1 : 0;
+    if (may_free && is_live(slot) && channel::slot_is_vacated(memory(), slot)) {
+      forget_sockets(slot);
+      leases_[slot].is_live = false;
+    }
+    used += is_live(slot) ? 1 : 0;
   }
   return may_have_slots(used + 1);
 }
@@ -139,27 +165,26 @@ void HeldChannel::note_mapped(int side) {
 
 // A guest reads all that the earlier agent sent it before it calls this one. So a slot that it has neither
 // taken nor declined by now is one of which it was never told, and the other end must stop waiting for it.
-// Whatever Unread it sent since the adoption was lost too.
+// Whatever Recall it sent since the adoption was lost too.
 void HeldChannel::settle_adopted_slots(int side) {
-  const std::vector<uint32_t> slots = live_slots();
-  for (const uint32_t slot : slots) {
-    auto& state = memory().tenancy(slot, side).state;
-    if ((state.load() & (Tenancy::kAttached | Tenancy::kLeft)) != 0) continue;
-    for (channel::Ring& ring : memory().slots[slot].ring) channel::seal(ring);
-    state.fetch_or(Tenancy::kLeft | Tenancy::kDrained);
+  for (const uint32_t slot : live_slots()) {
+    if (auto& hold = memory().end(slot, side).hold; hold.load() == Hold::kGranted) {
+      seal_slot(memory(), slot);
+      hold.store(Hold::kLeft);
+    }
+    recalls_->take_over(ends_of(slot));
   }
-  see_to_unread(1 - side, slots);
 }
 
-void HeldChannel::note_unread(uint32_t slot, int side) {
-  if (awaits_resends_) return;  // the writer would leave its slot, and the seal is about to see to this
-  std::vector<uint32_t> slots = slot == wire::Unread::kEverySlot ? live_slots() : std::vector{slot};
-  // A repeated message adds no errand.
-  std::erase_if(slots, [&](uint32_t each) {
-    return each >= leases_.size() || !leases_[each].is_live ||
-           (memory().tenancy(each, side).state.load() & Tenancy::kLingerWanted) != 0;
-  });
-  see_to_unread(side, slots);
+void HeldChannel::recall_peer(uint32_t slot, int asker) {
+  // An open ring may be another connection's, which took the slot after the guest wrote its message.
+  if (is_live(slot) && (memory().end(slot, asker).hold.load() == Hold::kAttached ||
+                        channel::Tail{memory().slots[slot].ring[asker].tail.load()}.sealed()))
+    recalls_->recall_peer(ends_of(slot), asker);
+}
+
+void HeldChannel::recall_both(uint32_t slot, int asker) {
+  if (is_live(slot)) recalls_->recall_both(ends_of(slot), asker);
 }
 
 // Each end of an honest slot needs two at most. A guest that repeats itself must not queue them without end.
@@ -169,23 +194,9 @@ bool HeldChannel::has_room_for_errand() const {
 
 void HeldChannel::widen(const wire::Widen& message) {
   const uint32_t slot = message.slot;
-  if (slot >= leases_.size() || !leases_[slot].is_live || !has_room_for_errand()) return;
+  if (!is_live(slot) || !has_room_for_errand()) return;
   commons_.local(to_local::Widen{ends_[message.side].party->session, KeptSlots(file_),
                                  end_of(slot, message.side), message});
-}
-
-void HeldChannel::see_to_unread(int side, const std::vector<uint32_t>& slots) {
-  if (!has_room_for_errand()) return;
-  std::vector<SlotEnd> readers;
-  for (const uint32_t slot : slots) {
-    // An open ring may be another connection's, which took the slot after the guest wrote its message.
-    const channel::Ring& ring = memory().slots[slot].ring[side];
-    const bool was_begun = (memory().tenancy(slot, side).state.load() & Tenancy::kLingerWanted) != 0;
-    if (was_begun || (channel::Tail{ring.tail.load()}.sealed() && channel::has_unread(ring)))
-      add_reader(readers, end_of(slot, side));
-  }
-  if (!readers.empty())
-    commons_.local(to_local::ResetOnClose{ends_[side].party->session, KeptSlots(file_), std::move(readers)});
 }
 
 void HeldChannel::attach(const Pair& pair) {
@@ -193,12 +204,13 @@ void HeldChannel::attach(const Pair& pair) {
       static_cast<uint16_t>(std::ranges::find(leases_, false, &Lease::is_live) - leases_.begin());
   if (slot == leases_.size()) add_lease({});
   Lease& lease = leases_[slot] = {.is_live = true, .ends = {}};
-  channel::reset_slot(memory(), slot);
+  channel::reset_slot(whole_view(memory()), slot);
   for (const int side : {0, 1}) {
     lease.ends[side] = {pair[side].cookie, {pair[side].local.port, pair[side].remote.port}};
-    memory().tenancy(slot, side).descriptor.store(pair[side].descriptor);
+    memory().end(slot, side).descriptor.store(pair[side].descriptor);
   }
   commons_.signer.write(memory(), id_, slot, lease);
+  index_sockets(slot);
   commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
   commons_.with_new_connections.insert(id_);
   unused_ticks_ = 0;
@@ -210,8 +222,9 @@ void HeldChannel::attach(const Pair& pair) {
   const auto settled_ms =
       static_cast<uint32_t>(std::min((Clock::now() - since) / std::chrono::milliseconds(1), kMostSettledMs));
   for (const uint16_t side : {0, 1}) {
-    ends_[side].party->tell(wire::Attach{
-        .side = side, .slot = slot, .channel = id_, .token = pair[side].token, .settled_ms = settled_ms});
+    const wire::Attach attach{
+        .side = side, .slot = slot, .channel = id_, .token = pair[side].token, .settled_ms = settled_ms};
+    commons_.local(to_local::Tell{ends_[side].party->session, attach, {}, pair[side].cookie});
   }
 }
 
@@ -234,55 +247,27 @@ std::vector<Pair> HeldChannel::seal() {
   for (const int side : {0, 1}) {
     if (is_dead[side]) memory().header.state.fetch_or(Header::died(side));
   }
+  recalls_.reset();
   for (const uint32_t slot : slots) {
-    for (const int side : {0, 1}) {
-      const bool has_unread = channel::seal(memory().slots[slot].ring[side]) != 0;
-      const bool has_heir = (memory().tenancy(slot, side).state.load() & Tenancy::kHasIdleChild) != 0;
-      if (has_unread && (!is_dead[side] || has_heir)) add_reader(sides[side].readers, end_of(slot, side));
+    seal_slot(memory(), slot);
+    forget_sockets(slot);
+    for (const SlotEnd& end : ends_of(slot)) {
+      if (end.shared().hold.load() == Hold::kAttached) sides[end.side].ends.push_back(end);
     }
   }
   // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time
   // only for those.
   if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
-  commons_.sealing.begin(id_, file_, slots, std::move(sides));
+  commons_.sealing.begin(id_, file_, leases_.size(), std::move(sides));
   return std::exchange(waiting_, {});
 }
 
-void HeldChannel::report_stalls() {
-  const std::span slots(memory().slots, leases_.size());
-  for (const int writer : {0, 1}) {
-    if (memory().has_keepalive[writer].load() == 0) continue;
-    const int reader = 1 - writer;
-    const auto is_behind = [reader](const channel::Slot& slot) {
-      return channel::is_running(slot.ring[reader]) && channel::has_unread(slot.ring[reader]);
-    };
-    uint32_t progress = 0;
-    for (const channel::Slot& slot : slots) progress += slot.ring[reader].consumed.load();
-    if (std::exchange(progress_[reader], progress) != progress || std::ranges::none_of(slots, is_behind))
-      continue;
-    tell_of_stall(writer, wire::Mailbox::kStalls);
-  }
-}
-
-void HeldChannel::tell_of_stall(int writer, uint32_t notices) {
-  commons_.local(to_local::Notify{ends_[writer].party->session, notices, true});
-  // One thread acts for all.
-  for (channel::Slot& slot : std::span(memory().slots, leases_.size())) {
-    if (stir_sleepers(slot.ring[writer].sleeping)) break;
-  }
-}
-
-bool HeldChannel::cut_off(const std::vector<uint32_t>& slots) {
-  std::array<bool, 2> has_unread{};  // by reader
-  for (const uint32_t slot : slots) {
-    for (const int side : {0, 1}) has_unread[side] |= channel::seal(memory().slots[slot].ring[side]) != 0;
-  }
-  for (const int reader : {0, 1}) {
-    if (!has_unread[reader]) continue;
-    awaits_resends_ = true;
-    tell_of_stall(1 - reader, wire::Mailbox::kStalls | wire::Mailbox::kBlocked);
-  }
-  return awaits_resends_;
+// Idle connections have no unread bytes, so their slots are read only now and then, for a lost wire::Recall.
+void HeldChannel::recall_stalled() {
+  constexpr uint32_t kLooksForAll = 8;
+  if ((++looks_ + id_) % kLooksForAll != 0 && !recalls_->has_suspects() && pool_.is_all_free()) return;
+  recalls_->begin_look();
+  for (const uint32_t slot : live_slots()) recalls_->look_at(ends_of(slot));
 }
 
 uint32_t HeldChannel::tick_unused() {
@@ -314,15 +299,20 @@ bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
 
 bool HeldChannel::has_unread(int side) const {
   return std::ranges::any_of(live_slots(), [&](uint32_t slot) {
-    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) == 0 &&
-           channel::has_unread(memory().slots[slot].ring[side]);
+    return !memory().end(slot, side).has_left() && channel::has_unread(memory().slots[slot].ring[side]);
   });
 }
 
+bool HeldChannel::has_stake(int side) const {
+  return has_unread(side) || std::ranges::any_of(live_slots(), [&](uint32_t slot) {
+           return !memory().end(slot, side).has_left() &&
+                  memory().end(slot, 1 - side).run() != channel::Run::kNone;
+         });
+}
+
 bool HeldChannel::is_left_by(int side) const {
-  return std::ranges::all_of(live_slots(), [&](uint32_t slot) {
-    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) != 0;
-  });
+  return std::ranges::all_of(live_slots(),
+                             [&](uint32_t slot) { return memory().end(slot, side).has_left(); });
 }
 
 }  // namespace nearwire::agent

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/broker/sealing.hpp"
+#include "agent/broker/slot_recalls.hpp"
 #include "agent/channels/lease.hpp"
 #include "agent/channels/pool.hpp"
 #include "agent/common/running_totals.hpp"
@@ -53,6 +54,9 @@ class HeldChannel {
   // `grant` or `adopt` must follow.
   HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::shared_ptr<ChannelFile> file,
               const Funding& funding);
+  HeldChannel(const HeldChannel&) = delete;
+  HeldChannel& operator=(const HeldChannel&) = delete;
+  ~HeldChannel();
 
   // For a new channel. Sends both sides its memfd and the bells, which are by side.
   void grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor);
@@ -72,8 +76,9 @@ class HeldChannel {
   void admit(const Pair& pair);
   // That side has mapped the channel, or has called this agent and still has it.
   void note_mapped(int side);
-  // A guest has sealed a slot in which `side` has bytes unread.
-  void note_unread(uint32_t slot, int side);
+  // These serve wire::Recall and wire::RecallSocket.
+  void recall_peer(uint32_t slot, int asker);
+  void recall_both(uint32_t slot, int asker);
   void widen(const wire::Widen& message);
   // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
   void grow_to(uint32_t blocks, int payer);
@@ -81,12 +86,9 @@ class HeldChannel {
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
 
-  // Seals the rings of connections that the network does not carry. True if the channel's own seal should
-  // wait, since writers have been told to put a byte of what is unread in flight
-  // (guest/socket/keepalive.hpp).
-  bool cut_off(const std::vector<uint32_t>& slots);
-  // Tells a side with keepalive if the other has unread bytes, and has read none since the last call.
-  void report_stalls();
+  // Recalls each slot with a ring whose unread bytes nobody has read since the last call, or whose writer has
+  // not acted on a seal.
+  void recall_stalled();
   // Counts the calls in a row at which the channel has carried no connection.
   uint32_t tick_unused();
   // Frees the pages that the channel should not have, if there are any.
@@ -96,22 +98,26 @@ class HeldChannel {
   [[nodiscard]] SlotEnd end_of(uint32_t slot, int side) const;
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] bool has_unread(int side) const;
+  // Whether that side has unread bytes, or a peer whose socket resets on close.
+  [[nodiscard]] bool has_stake(int side) const;
   [[nodiscard]] bool is_left_by(int side) const;
   [[nodiscard]] int64_t charged_bytes() const { return control_.amount() + pool_.bytes(); }
   [[nodiscard]] const std::shared_ptr<ChannelFile>& file() const { return file_; }
 
  private:
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
+  [[nodiscard]] SlotRecalls::Ends ends_of(uint32_t slot) const { return {end_of(slot, 0), end_of(slot, 1)}; }
+  [[nodiscard]] bool is_live(uint32_t slot) const { return slot < leases_.size() && leases_[slot].is_live; }
   [[nodiscard]] std::vector<uint32_t> live_slots() const;
   void add_lease(const Lease& lease);
   // The bytes that so many slots in all would add to what the channel has paid for.
   [[nodiscard]] int64_t cost_of_slots(size_t slots) const;
   [[nodiscard]] bool may_have_slots(size_t slots) const;
   void attach(const Pair& pair);
-  // Makes the sockets of `side` reset on close, in those of the slots whose sealed rings have unread bytes.
-  void see_to_unread(int side, const std::vector<uint32_t>& slots);
+  // These keep Vm::slots.
+  void index_sockets(uint32_t slot);
+  void forget_sockets(uint32_t slot);
   [[nodiscard]] bool has_room_for_errand() const;
-  void tell_of_stall(int writer, uint32_t notices);
   void settle_adopted_slots(int side);
 
   Commons& commons_;
@@ -122,13 +128,14 @@ class HeldChannel {
   Claim control_;  // the pages before the pool
   Claim descriptors_;
   Pool pool_;
+  std::shared_ptr<SlotRecalls> recalls_;  // until the seal
+  std::array<std::shared_ptr<CrashNotice>, 2> crash_notices_{vm(0).crash_notice, vm(1).crash_notice};
   std::array<bool, 2> mapped_{};
   std::vector<Pair> waiting_;
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out
   size_t unreaped_ = 0;        // connections admitted since slots were last freed
   uint32_t unused_ticks_ = 0;
-  bool awaits_resends_ = false;
-  std::array<uint32_t, 2> progress_{};  // by side: the sum of its positions in the rings that it reads
+  uint32_t looks_ = 0;  // for stalled rings
 };
 
 }  // namespace nearwire::agent

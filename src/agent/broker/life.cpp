@@ -24,9 +24,6 @@ const std::vector<Row>& table() {
   static const std::vector<Row> rows{
     {{kNew},                    kAdmitClean,         kPresent,         {kOpenDoor}},
     {{kNew},                    kAdmitUsed,          kRecovering,      {kSealOrphans}},
-    {{kDepartedEarlier},        kRestore,            kDepartedEarlier, {kOpenPartingDoor}},
-    {{kLingering},              kRestore,            kLingering,       {kOpenPartingDoor, kAwaitStragglers}},
-    {{kReleased},               kRestore,            kReleased,        {kOpenPartingDoor}},
 
     {{kRecovering},             kOrphansSealed,      kPresent,         {kOpenDoor}},
     {{kRecovering},             kOrphansRemain,      kUnsure,          {kOpenDoor}},
@@ -34,8 +31,8 @@ const std::vector<Row>& table() {
     {{kPresent},                kGetDoor,            kPresent,         {kOpenDoor}},
     {{kUnsure},                 kGetDoor,            kRecovering,      {kSealOrphans}},
 
-    {{kPresent},                kDepart,             kSealing,         {kShutDoors, kDismiss, kAwaitSeals}},
-    {{kRecovering, kUnsure},    kDepart,             kSealingOrphans,  {kShutDoors, kDismiss, kSealOrphans}},
+    {{kPresent},                kDepart,             kSealing,         {kShutDoor, kDismiss, kAwaitSeals}},
+    {{kRecovering, kUnsure},    kDepart,             kSealingOrphans,  {kShutDoor, kDismiss, kSealOrphans}},
     {{kUnsealed},               kDepart,             kSealingOrphans,  {kSealOrphans}},
     {{kDepartedEarlier},        kDepart,             kRechecking,      {kSealOrphans}},
     {{kDeparted},               kDepart,             kDeparted,        {kStore, kConfirmDeparture}},
@@ -44,26 +41,23 @@ const std::vector<Row>& table() {
     {{kRechecking},             kOrphansRemain,      kUnsealed,        {kRollBack}},
     {{kRechecking},             kOrphansSealed,      kDeparted,        {kStore, kConfirmDeparture}},
     {{kSealing},                kSealsFinished,      kDeparted,        {kStore, kTellFleetOfDeparture,
-                                                                        kOpenPartingDoor, kConfirmDeparture}},
+                                                                        kConfirmDeparture}},
+    {{kSealing},                kSealsTakeTooLong,   kSealing,         {kTimeOut}},
 
     {{kSealing, kDeparted},     kArrive,             kPresent,         {kCancelDeparture, kOpenDoor}},
     {{kSealingOrphans, kUnsealed, kDepartedEarlier, kRechecking},
                                 kArrive,             kRecovering,      {kCancelDeparture, kSealOrphans}},
 
-    {sure,                      kStop,               kLingering,       {kStore, kShutDoors, kDismiss,
-                                                                        kOpenPartingDoor, kAwaitStragglers}},
-    {{kUnsure},                 kStop,               kLingering,       {kStore, kShutDoors, kDismiss, kSealOrphans,
-                                                                        kOpenPartingDoor, kAwaitStragglers}},
-    {sure,                      kRelease,            kReleased,        {kStore, kShutDoors, kDismiss,
-                                                                        kOpenPartingDoor}},
-    {{kUnsure},                 kRelease,            kReleased,        {kStore, kShutDoors, kDismiss, kSealOrphans,
-                                                                        kOpenPartingDoor}},
-    {{kReleased},               kGiveUp,             kLingering,       {kStore, kAwaitStragglers}},
-    {sure,                      kEnd,                kGone,            {kStore, kShutDoors, kDismiss, kLetGo}},
-    {{kUnsure, kUnsealed},      kEnd,                kGone,            {kStore, kShutDoors, kDismiss, kSealOrphans,
+    {sure,                      kStop,               kGone,            {kStore, kShutDoor, kDismiss, kLetGo}},
+    {{kUnsure},                 kStop,               kGone,            {kStore, kShutDoor, kDismiss, kSealOrphans,
                                                                         kLetGo}},
-    {sure,                      kDieUnseen,          kDead,            {kStore, kShutDoors, kDismiss, kLetGo}},
-    {{kUnsure, kUnsealed},      kDieUnseen,          kDead,            {kStore, kShutDoors, kDismiss, kSealOrphans,
+    {sure,                      kRelease,            kReleased,        {kStore, kShutDoor, kDismiss}},
+    {{kUnsure},                 kRelease,            kReleased,        {kStore, kShutDoor, kDismiss, kSealOrphans}},
+    {sure,                      kEnd,                kGone,            {kStore, kShutDoor, kDismiss, kLetGo}},
+    {{kUnsure, kUnsealed},      kEnd,                kGone,            {kStore, kShutDoor, kDismiss, kSealOrphans,
+                                                                        kLetGo}},
+    {sure,                      kDieUnseen,          kDead,            {kStore, kShutDoor, kDismiss, kLetGo}},
+    {{kUnsure, kUnsealed},      kDieUnseen,          kDead,            {kStore, kShutDoor, kDismiss, kSealOrphans,
                                                                         kLetGo}},
     // Its programs are its next host's.
     {{kUnsealed},               kStop,               kGone,            {kStore, kSealOrphans, kLetGo}},
@@ -74,7 +68,7 @@ const std::vector<Row>& table() {
     {departed,                  kEnd,                kGone,            {kStore, kLetGo}},
     {departed,                  kDieUnseen,          kDead,            {kStore, kLetGo}},
 
-    {{kLingering, kReleased},   kForget,             kGone,            {kStore, kLetGo}},
+    {{kReleased},               kForget,             kGone,            {kStore, kLetGo}},
     {{kDead},                   kForget,             kGone,            {kStore}},
   };
   return rows;

@@ -23,16 +23,14 @@ enum class State : uint8_t {
   kDepartedEarlier,  // by the records alone. An earlier worker may have taken it back, and died
   kRechecking,       // the same, and it is told to depart again
   // No longer registered.
-  kLingering,  // removed, and served hand-backs while its programs run
-  kReleased,   // the same while its namespace lasts, since the agent has left
-  kDead,       // its crash was found late, and its host has yet to say which processes were its own
+  kReleased,  // the agent has left it, and remembers it while its namespace lasts
+  kDead,      // its crash was found late, and its host has yet to say which processes were its own
   kGone,
 };
 
 enum class Event : uint8_t {
   kAdmitClean,  // no process in it can have a channel
   kAdmitUsed,
-  kRestore,  // a new worker has given it its stored state
   kGetDoor,  // the program that had taken its door's address has let go
   kDepart,
   kArrive,
@@ -40,27 +38,26 @@ enum class Event : uint8_t {
   kOrphansRemain,
   kOrphansTakeTooLong,
   kSealsFinished,
+  kSealsTakeTooLong,
   kStop,  // it is removed, and its programs may run on
   kEnd,
   kDieUnseen,
   kRelease,
-  kGiveUp,  // it is removed after its release
   kForget,
 };
 
 enum class Effect : uint8_t {
-  kShutDoors,
+  kShutDoor,
   kDismiss,  // seal its channels, and hang up its sessions
   kSealOrphans,
   kOpenDoor,
-  kOpenPartingDoor,
   kAwaitSeals,
-  kAwaitStragglers,
   kStore,
   kTellFleetOfDeparture,
   kConfirmDeparture,
   kCancelDeparture,
-  kRollBack,  // fail the departure, and make it arrive
+  kRollBack,  // fail the departure for its orphans, and make it arrive
+  kTimeOut,   // the same for its recalls
   kLetGo,     // of its namespace
 };
 

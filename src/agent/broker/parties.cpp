@@ -1,7 +1,5 @@
 #include "agent/broker/parties.hpp"
 
-#include "protocol/wire/mailbox.hpp"
-
 namespace nearwire::agent {
 
 Parties::Parties(asio::io_context& loop, const to_local::Line& local, const Quotas& quotas,
@@ -44,17 +42,6 @@ void Parties::hear(const to_broker::Ended& message, Party& party) {
 void Parties::hear(to_broker::Found message) {
   channels_.adopt(message.name, std::move(message.file),
                   {parties_.at(message.sessions[0]).get(), parties_.at(message.sessions[1]).get()});
-}
-
-void Parties::hear(const to_broker::Taking& message) {
-  for (const SessionId session : message.holders) {
-    const Party* const holder = find(session);
-    if (holder == nullptr) continue;
-    pairing_.withdraw(*holder, message.descriptor);
-    channels_.seal_all_of(*holder);
-    local_(to_local::Notify{session, wire::Mailbox::kSeals, true});
-  }
-  local_(to_local::AnswerTaker{message.ticket});
 }
 
 void Parties::end(Party& party) {

@@ -19,7 +19,9 @@ class Parties {
   void enforce(Policy policy);
 
   void hear(const to_broker::Began& message, Vm& vm);
-  void hear(const to_broker::Unread& message, Vm& vm) { channels_.unread(vm, message.message); }
+  void hear(const to_broker::AskedRecall& message, Vm& vm) {
+    std::visit([&](const auto& request) { channels_.recall(vm, request); }, message.message);
+  }
   void hear(const to_broker::Examined& message, Vm& vm) { pairing_.take_findings(vm, message.findings); }
   static void hear(to_broker::InGroup message, Party& party) {
     party.memory_group = std::move(message.group);
@@ -28,12 +30,10 @@ class Parties {
   void hear(const to_broker::Said& message, Party& party);
   void hear(const to_broker::Ended& message, Party& party);
   void hear(to_broker::Found message);
-  void hear(const to_broker::Taking& message);
   void hear(const to_broker::Firewalls& message) { channels_.probing().hear(message); }
   void hear(const to_broker::NetworkChanged& /*message*/, Vm& vm) { channels_.probing().note_change(vm); }
   void hear(const to_broker::HostsNetworkChanged& /*message*/) { channels_.probing().note_hosts_change(); }
   void hear(const to_broker::Unanswered& message, Party& party) { channels_.unanswered(party, message); }
-  void hear(const to_broker::ReadersSet& message) { channels_.readers_set(message); }
 
   [[nodiscard]] Party* find(SessionId session) const;
   [[nodiscard]] const Policy& policy() const { return policy_; }

@@ -9,7 +9,6 @@ namespace nearwire::agent {
 namespace {
 
 using namespace std::chrono_literals;
-using channel::Tenancy;
 
 // A blocked connection has a second in which to leave its rings. A change is heard of late, and may then wait
 // for its round, so its probes are less patient.
@@ -28,9 +27,6 @@ constexpr Clock::duration kToEarnProbe = 1ms;
 constexpr Clock::duration kLongestUnsettled = 1500ms;
 // A process can hold up the probes of its sockets for ever.
 constexpr Clock::duration kLongestErrand = 10s;
-
-// See HeldChannel::cut_off. A guest waits a second for the agent to see to its unread bytes.
-constexpr Clock::duration kForResends = 700ms;
 
 constexpr Clock::duration kShortestInterval = 1s;
 constexpr Clock::duration kBetweenQuestions = 5s;
@@ -70,12 +66,14 @@ std::optional<Probing::Connection> Probing::connection_in(const HeldChannel& cha
   const channel::Channel& memory = channel.file()->memory();
   const auto& rings = memory.slots[slot].ring;
   if (channel::Tail{rings[0].tail.load() & rings[1].tail.load()}.sealed()) return std::nullopt;
-  const std::array states{memory.tenancy(slot, 0).state.load(), memory.tenancy(slot, 1).state.load()};
-  const int dialler = (states[1] & Tenancy::kHasDialled) != 0 ? 1 : 0;
+  const auto is_attached = [&](int side) {
+    return memory.end(slot, side).hold.load() == channel::Hold::kAttached;
+  };
+  const int dialler = memory.end(slot, 1).has_dialled.load() != 0 ? 1 : 0;
   // A process that was given its socket does not know who dialled. A ring that has carried bytes has two
   // ends.
   const bool is_settled =
-      (states[dialler] & Tenancy::kHasDialled) != 0 || (states[0] & states[1] & Tenancy::kAttached) != 0 ||
+      memory.end(slot, dialler).has_dialled.load() != 0 || (is_attached(0) && is_attached(1)) ||
       std::ranges::any_of(
           rings, [](const channel::Ring& ring) { return channel::Tail{ring.tail.load()}.written() != 0; });
   const auto& ends = channel.leases()[slot].ends;
@@ -294,25 +292,19 @@ void Probing::hear(const to_broker::Unanswered& message, HeldChannel& channel) {
 // The seal ends the channel's other errands before their verdicts, so their connections count as silent too.
 // The rest take new slots at once.
 void Probing::block(HeldChannel& channel, const std::function<bool(const Connection&)>& is_silent) {
-  State& state = states_.at(channel.id());
-  std::vector<uint32_t> slots;
+  const State& state = states_.at(channel.id());
+  size_t count = 0;
   for (const Connection& each : connections_of(channel)) {
     const auto awaits_verdict = [&](const Errand& errand) {
       return !errand.handle.expired() && std::ranges::binary_search(errand.slots, each.slot);
     };
     if (!is_silent(each) && std::ranges::none_of(state.errands, awaits_verdict)) continue;
     for (const int side : {0, 1}) channel.vm(side).blocked.add(channel.leases()[each.slot].ends[side].cookie);
-    slots.push_back(each.slot);
+    ++count;
   }
-  log::info(
-      "connections_blocked",
-      {{"vm", channel.vm(0).spec.name}, {"peer", channel.vm(1).spec.name}, {"connections", slots.size()}});
-  if (!channel.cut_off(slots)) return drop_(channel);
-  if (state.seal) return;
-  state.seal = std::make_unique<asio::steady_timer>(commons_.loop, kForResends);
-  state.seal->async_wait([this, id = channel.id()](std::error_code cancelled) {
-    if (!cancelled && channels_.contains(id)) drop_(*channels_.at(id));
-  });
+  log::info("connections_blocked",
+            {{"vm", channel.vm(0).spec.name}, {"peer", channel.vm(1).spec.name}, {"connections", count}});
+  drop_(channel);
 }
 
 }  // namespace nearwire::agent

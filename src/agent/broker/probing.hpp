@@ -69,7 +69,6 @@ class Probing {
     std::set<Route> routes{};
     std::vector<uint32_t> unsettled{};  // slots that a change found not yet taken
     std::vector<Errand> errands{};
-    std::unique_ptr<asio::steady_timer> seal{};  // if that waits for writers
   };
 
   static Connections connections_of(const HeldChannel& channel);

@@ -19,7 +19,7 @@ struct VmRecord {
   uint64_t run =
       0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
   std::vector<control::Enrolment> enrolments{};  // of a container, in case the state folder loses them
-  std::vector<pid_t> stragglers{};               // of a removed VM, whose record lasts only while they do
+  std::vector<pid_t> stragglers{};               // release 0.5.0 kept the record of a removed VM for these
   // On the steady clock, if it has been dumped. This is in case the fleet's files are lost.
   int64_t restore_due_ms = 0;
 

@@ -88,22 +88,18 @@ void Registry::apply(Vm& vm, Event event) {
 
 void Registry::carry_out(Vm& vm, Effect effect) {
   switch (effect) {
-    case Effect::kShutDoors:
+    case Effect::kShutDoor:
       vm.has_door = false;
-      return with_.local(to_local::ShutDoors{vm.id, vm.is_away()});
+      return with_.local(to_local::ShutDoor{vm.id});
     case Effect::kDismiss:
       return with_.parties.dismiss(vm);
     case Effect::kSealOrphans:
       return with_.local(to_local::SealOrphans{vm.id, begin_search(vm)});
     case Effect::kOpenDoor:
       return with_.local(to_local::OpenDoor{vm.id});
-    case Effect::kOpenPartingDoor:
-      if (!is_closed_) with_.local(to_local::OpenPartingDoor{vm.id, vm.is_away()});
-      return;
     case Effect::kAwaitSeals:
+      limit_departure(vm);
       return await_seals(vm.id);
-    case Effect::kAwaitStragglers:
-      return with_.local(to_local::AwaitStragglers{vm.id, vm.stragglers});
     case Effect::kStore:
       return store(vm);
     case Effect::kTellFleetOfDeparture:
@@ -119,7 +115,17 @@ void Registry::carry_out(Vm& vm, Effect effect) {
       return answer_departures(
           vm, fmt::format("{} did not depart: it has been removed or taken back meanwhile", vm.spec.name));
     case Effect::kRollBack:
-      return roll_back(vm);
+      return roll_back(
+          vm,
+          "may have channels that this agent cannot seal. If it starts thousands of processes a second, try "
+          "again. Otherwise they are of another release of Nearwire, or far too many: run the agent that "
+          "made "
+          "them once, or restart the VM's programs");
+    case Effect::kTimeOut:
+      return roll_back(
+          vm,
+          "has bytes in rings that its sockets have yet to take back, because one of its programs "
+          "keeps a socket locked or TCP is out of memory. It stays here: try again");
     case Effect::kLetGo:
       vm.netns.reset();
       vm.own_descriptors.add(-vm.own_descriptors.amount());
@@ -132,8 +138,7 @@ void Registry::store(Vm& vm) {
   using enum RecordTable::List;
   const VmRecord record = vm.record();
   const bool is_dead = vm.state == State::kDead;
-  // With no stragglers, it would be read as released.
-  const bool has_row = vm.state != State::kGone && (vm.state != State::kLingering || !vm.stragglers.empty());
+  const bool has_row = vm.state != State::kGone;
   const auto list = life::is_registered(vm.state) ? kVms : is_dead ? kUnseenDeaths : kReleased;
   const std::string row = has_row ? RecordTable::key_of(list, record) : "";
   if (row != vm.row) with_.records.erase(std::exchange(vm.row, row));
@@ -183,7 +188,16 @@ void Registry::await_seals(VmId id) {
   apply(*vm, Event::kSealsFinished);
 }
 
-void Registry::roll_back(Vm& vm) {
+void Registry::limit_departure(const Vm& vm) {
+  constexpr std::chrono::seconds kLongest{4};  // a caller repeats itself after 5 s
+  const auto timer = std::make_shared<asio::steady_timer>(with_.rota.loop(), kLongest);
+  timer->async_wait([this, timer, id = vm.id, began = vm.departure_began](std::error_code) {
+    if (Vm* const same = find(id); same != nullptr && same->departure_began == began)
+      apply(*same, Event::kSealsTakeTooLong);
+  });
+}
+
+void Registry::roll_back(Vm& vm, std::string_view cause) {
   const std::string name = vm.spec.name;
   const std::vector<Vm::Departed> departures = std::exchange(vm.departures, {});
   try {
@@ -191,13 +205,7 @@ void Registry::roll_back(Vm& vm) {
   } catch (const std::exception& error) {
     log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
   }
-  for (const Vm::Departed& done : departures) {
-    done(
-        fmt::format("{} may have channels that this agent cannot seal. If it starts thousands of processes a "
-                    "second, try again. Otherwise they are of another release of Nearwire, or far too many: "
-                    "run the agent that made them once, or restart the VM's programs",
-                    name));
-  }
+  for (const Vm::Departed& done : departures) done(fmt::format("{} {}", name, cause));
 }
 
 void Registry::remove(const std::string& name, Exit exit) {
@@ -217,7 +225,7 @@ void Registry::remove(const std::string& name, Exit exit) {
       forget_if([&](const Vm& vm) { return vm.state == State::kDead && vm.spec.name == name; });
     }
     if (former != former_.end() && (exit == Exit::kCrashed || !former->second.departed)) forget_former(name);
-    if (released != nullptr) apply(*find(released->id), Event::kGiveUp);
+    if (released != nullptr) apply(*find(released->id), Event::kForget);
   }
   if (exit == Exit::kCrashed) confirm_unseen_death(name);
 }
@@ -262,6 +270,7 @@ void Registry::take_out(Vm& vm, Exit exit, Event event) {
     remember(vm.record());
   const bool is_awaited =
       (exit == Exit::kEnded || exit == Exit::kDisconnected) && await_dumped_containers(vm);
+  if (exit != Exit::kStopped) vm.crash_notice->give();
   if (!with_.crashes.remove(name, exit) && exit == Exit::kCrashed && vm.is_here()) event = Event::kDieUnseen;
   if (event == Event::kDieUnseen && (!vm.netns || vms_.size() - members_.size() >= kMostVms))
     event = Event::kEnd;
@@ -296,13 +305,6 @@ void Registry::confirm_unseen_death(const std::string& name) {
   });
 }
 
-void Registry::hear(to_broker::Stragglers message) {
-  Vm* const vm = find(message.vm);
-  if (vm == nullptr) return;
-  vm->stragglers = std::move(message.pids);
-  vm->stragglers.empty() ? apply(*vm, Event::kForget) : store(*vm);
-}
-
 void Registry::note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments) {
   if (!members_.contains(name) || vm(name).enrolments == enrolments) return;
   vm(name).enrolments = std::move(enrolments);
@@ -329,7 +331,6 @@ void Registry::tidy() {
     return vm.netns ? !is_at_its_path(*vm.netns) : access(vm.spec.netns.c_str(), F_OK) != 0;
   });
   for (const auto& [name, vm] : members_) {
-    if (life::has_departed(vm->state)) carry_out(*vm, Effect::kOpenPartingDoor);
     if (vm->has_door || !vm->is_here() || is_closed_) continue;
     try {
       give_door(*vm, vm->netns->listen(wire::kAgentAddress, name));
@@ -340,12 +341,20 @@ void Registry::tidy() {
   }
 }
 
+void Registry::await_all_seals(std::function<void()> done) {
+  const auto limit = std::make_shared<asio::steady_timer>(with_.rota.loop(), Sealing::kLongest);
+  limit->async_wait([limit, done = std::move(done)](std::error_code) { done(); });
+  const auto all = std::make_shared<Barrier>(with_.rota.loop());
+  all->then([limit] { limit->cancel(); });
+  for (const auto& [name, vm] : members_) vm->seals_under_way()->then([all] {});
+}
+
 void Registry::close_all(bool leaves_channels, std::function<void()> done) {
   is_closed_ = true;
   const auto all = std::make_shared<Barrier>(with_.rota.loop());
   all->then(std::move(done));
   for (const auto& [id, vm] : vms_) {
-    carry_out(*vm, Effect::kShutDoors);
+    carry_out(*vm, Effect::kShutDoor);
     if (!leaves_channels) carry_out(*vm, Effect::kDismiss);
   }
   for (const auto& [name, vm] : members_) vm->seals_under_way()->then([all] {});

@@ -69,22 +69,22 @@ class Registry {
   void depart(const std::string& name, const std::string& destination, Vm::Departed done);
   // See CrashMonitor.
   void await_restore(const std::string& name, fleet::Time limit);
-  // After a plain removal, the agent takes the VM's hand-backs for as long as its programs run.
   void remove(const std::string& name, Exit exit = Exit::kStopped);
-  // Removes a VM that runs on. The agent still takes its hand-backs, while its namespace lasts.
+  // Removes a VM that runs on. The agent remembers it while its namespace lasts.
   void release(const std::string& name);
   // Removes the VM, unless it has been admitted again since.
   void note_gone(const std::string& name, uint64_t admission, bool unseen);
   void note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments);
   // Opens the doors that could not be had, and forgets the removed VMs that can no longer matter.
   void tidy();
+  // Calls `done` when no seal is under way, or after Sealing::kLongest.
+  void await_all_seals(std::function<void()> done);
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
   void close_all(bool leaves_channels, std::function<void()> done);
 
   void hear(const to_broker::OrphansSealed& message);
   void hear(to_broker::OlderNamespaces message);
-  void hear(to_broker::Stragglers message);
 
   // Those that are registered, by name.
   [[nodiscard]] const Members& members() const { return members_; }
@@ -122,7 +122,8 @@ class Registry {
   void store(Vm& vm);
   Ticket begin_search(Vm& vm);
   void await_seals(VmId id);
-  void roll_back(Vm& vm);
+  void limit_departure(const Vm& vm);
+  void roll_back(Vm& vm, std::string_view cause);
   bool await_dumped_containers(const Vm& vm);
   void take_out(Vm& vm, Exit exit, life::Event event);
   void remember(const VmRecord& former);

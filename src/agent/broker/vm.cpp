@@ -10,7 +10,6 @@ Vm::Vm(VmId number, Rota& rota, const Quotas& quotas, const VmRecord& record)
       destination(record.destination),
       run(record.run_in_fleet()),
       enrolments(record.enrolments),
-      stragglers(record.stragglers),
       restore_due_ms(record.restore_due_ms),
       founding_memory(std::make_shared<Share>(quotas.memory)),
       growth_memory(std::make_shared<Share>(quotas.memory)),
@@ -35,7 +34,7 @@ bool Vm::is_among(const std::set<std::string>& names) const {
 
 VmRecord Vm::record() const {
   return {spec,       netns_cookie, discovered,    life::has_departed(state), destination, run,
-          enrolments, stragglers,   restore_due_ms};
+          enrolments, {},           restore_due_ms};
 }
 
 std::shared_ptr<Barrier> Vm::seals_under_way() {

@@ -2,12 +2,15 @@
 
 #include <memory>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "agent/broker/blocked_sockets.hpp"
 #include "agent/broker/channel_supplier.hpp"
 #include "agent/broker/life.hpp"
+#include "agent/broker/recalled_sockets.hpp"
 #include "agent/broker/records.hpp"
+#include "agent/channels/crash_notice.hpp"
 #include "agent/common/barrier.hpp"
 #include "agent/common/scheduling.hpp"
 #include "agent/fleet/check/remote_checks.hpp"
@@ -16,6 +19,7 @@
 
 namespace nearwire::agent {
 
+class HeldChannel;
 struct Party;
 
 // Puts the offers of the busiest connections first, and then the oldest.
@@ -55,7 +59,6 @@ struct Vm {
   std::string destination;
   uint64_t run;
   std::vector<control::Enrolment> enrolments;
-  std::vector<pid_t> stragglers;
   int64_t restore_due_ms;
   int64_t found_dead_ms = 0;  // see UnseenDeath
   std::string row;            // the key under which it is stored
@@ -71,6 +74,14 @@ struct Vm {
   Clock::time_point departure_began;
   std::weak_ptr<Barrier> seals;  // expired if none is under way
 
+  struct Place {
+    HeldChannel* channel;
+    uint16_t slot;
+    uint16_t side;
+  };
+  std::unordered_map<uint64_t, Place> slots;  // the latest of each of its sockets, by cookie
+  RecalledSockets recalled;
+
   std::set<Party*> parties;
   std::set<Rank> unexamined;  // offers, of which one batch at a time is with the local part
   std::optional<Clock::time_point> examined_since;
@@ -85,6 +96,7 @@ struct Vm {
   std::shared_ptr<Share> offers;
   Claim own_descriptors;
   std::shared_ptr<Turns> turns;
+  std::shared_ptr<CrashNotice> crash_notice = std::make_shared<CrashNotice>();
 };
 
 // A process with a session, as the broker knows it.

@@ -61,6 +61,17 @@ void mark_sealed(const std::string& path) {
   chmod(path.c_str(), DEFFILEMODE | S_ISVTX);
 }
 
+bool is_marked_sealed(int memfd) {
+  struct stat file {};
+  return fstat(memfd, &file) == 0 && (file.st_mode & S_ISVTX) != 0;
+}
+
+channel::View whole_view(Channel& memory) {
+  channel::View view{&memory, {}};
+  view.mapped_blocks.store(channel::kBlocks);
+  return view;
+}
+
 size_t ChannelFile::most() {
   static const size_t most = std::stoul(base::read_file("/proc/sys/vm/max_map_count")) * 50'000 / 65'530;
   return most;
@@ -87,10 +98,8 @@ int64_t ChannelFile::mapped_resident_bytes() const {
 }
 
 size_t ChannelFile::connections(uint32_t slots) const {
-  using channel::Tenancy;
   const auto in_use = [this](uint32_t slot, int side) {
-    return (memory_->tenancy(slot, side).state.load() & (Tenancy::kAttached | Tenancy::kLeft)) ==
-           Tenancy::kAttached;
+    return memory_->end(slot, side).hold.load() == channel::Hold::kAttached;
   };
   size_t used = 0;
   for (uint32_t slot = 0; slot < slots; ++slot) used += in_use(slot, 0) && in_use(slot, 1) ? 1 : 0;

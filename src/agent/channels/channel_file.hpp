@@ -11,7 +11,7 @@
 
 #include "agent/common/mapped_file.hpp"
 #include "base/descriptor.hpp"
-#include "protocol/channel/layout.hpp"
+#include "protocol/channel/pool.hpp"
 
 namespace nearwire::agent {
 
@@ -33,6 +33,10 @@ base::Descriptor make_channel_memfd(const ChannelName& name);
 
 // Tells a hypervisor that the channel at `path` is sealed, in a place that a scribbling guest does not reach.
 void mark_sealed(const std::string& path);
+bool is_marked_sealed(int memfd);
+
+// The agent maps all of a pool.
+channel::View whole_view(channel::Channel& memory);
 
 using BlockSet = std::bitset<channel::kBlocks>;
 

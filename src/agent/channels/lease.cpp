@@ -33,23 +33,25 @@ uint64_t LeaseSigner::sign(uint64_t channel_id, uint32_t slot, uint32_t side, co
 
 void LeaseSigner::write(channel::Channel& memory, uint64_t channel_id, uint32_t slot,
                         const Lease& lease) const {
-  for (const uint32_t side : {0U, 1U}) {
-    const Lease::End& end = lease.ends[side];
-    channel::Tenancy& tenancy = memory.tenancy(slot, side);
-    tenancy.cookie = end.cookie;
-    tenancy.ports[0] = end.ports[0];
-    tenancy.ports[1] = end.ports[1];
-    tenancy.proof = sign(channel_id, slot, side, end);
-  }
+  for (const uint32_t side : {0U, 1U}) write(memory, channel_id, slot, side, lease.ends[side]);
+}
+
+void LeaseSigner::write(channel::Channel& memory, uint64_t channel_id, uint32_t slot, uint32_t side,
+                        const Lease::End& end) const {
+  channel::End& shared = memory.end(slot, side);
+  shared.cookie = end.cookie;
+  shared.ports[0] = end.ports[0];
+  shared.ports[1] = end.ports[1];
+  shared.proof = sign(channel_id, slot, side, end);
 }
 
 Lease LeaseSigner::read(const channel::Channel& memory, uint64_t channel_id, uint32_t slot) const {
   Lease lease;
   lease.is_live = true;
   for (const uint32_t side : {0U, 1U}) {
-    const volatile channel::Tenancy& tenancy = memory.tenancy(slot, side);  // so that each word is read once
-    const Lease::End end{tenancy.cookie, {tenancy.ports[0], tenancy.ports[1]}};
-    if (tenancy.proof == sign(channel_id, slot, side, end)) lease.ends[side] = end;
+    const volatile channel::End& shared = memory.end(slot, side);  // so that each word is read once
+    const Lease::End end{shared.cookie, {shared.ports[0], shared.ports[1]}};
+    if (shared.proof == sign(channel_id, slot, side, end)) lease.ends[side] = end;
   }
   return lease;
 }

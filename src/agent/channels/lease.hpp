@@ -1,6 +1,6 @@
 // A lease is the agent's record of the connection in one slot. The agent keeps it in private memory, since a
-// guest that could change it could have a third party's socket reset. For its successor it also writes a
-// signed copy into the slot's two tenancies.
+// guest that could change it could have its bytes sent to a third party. For its successor it also writes a
+// signed copy into the slot's two ends.
 #pragma once
 
 #include <array>
@@ -34,6 +34,8 @@ class LeaseSigner {
   [[nodiscard]] uint32_t id() const { return id_; }
 
   void write(channel::Channel& memory, uint64_t channel_id, uint32_t slot, const Lease& lease) const;
+  void write(channel::Channel& memory, uint64_t channel_id, uint32_t slot, uint32_t side,
+             const Lease::End& end) const;
   // An end that does not bear this key's signature has no cookie and no ports. The most that a guest can do
   // is to bring back an earlier connection of the same slot, which was its own.
   [[nodiscard]] Lease read(const channel::Channel& memory, uint64_t channel_id, uint32_t slot) const;

@@ -147,6 +147,14 @@ void Pool::release() {
   errands_.add([file = file_, kept = granted_] { file->punch_all_but(kept); });
 }
 
+bool Pool::is_all_free() const {
+  const uint64_t free = is_seed_ ? kSeedBits : channel::kWholeBlock;
+  for (uint32_t block = 0, left = granted_.count(); left > 0; left -= granted_[block++] ? 1 : 0) {
+    if (granted_[block] && file_->memory().free_chunks[block].load() != free) return false;
+  }
+  return true;
+}
+
 uint32_t Pool::next_size(uint32_t price) const {
   const uint32_t step = std::max(price == 1 ? blocks() : blocks() / 4, std::min(blocks(), kSmallBlocks));
   const uint32_t burst = file_->memory().demand.burst_blocks.load();

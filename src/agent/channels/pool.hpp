@@ -71,6 +71,8 @@ class Pool {
   // A seed counts as none.
   [[nodiscard]] uint32_t blocks() const { return is_seed_ ? 0 : granted_.count(); }
   [[nodiscard]] int64_t bytes() const { return bytes_; }
+  // Whether no ring of the channel can have a byte.
+  [[nodiscard]] bool is_all_free() const;
 
  private:
   void charge(int payer, int64_t bytes);

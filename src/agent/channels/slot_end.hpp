@@ -1,31 +1,35 @@
-// One end of a slot, and the bits there by which the agent says that it is working on that end's socket.
-// Nothing here waits. The work itself is in local/loans.hpp.
+// One end of a slot, as the broker names it to a local part. The work on its socket is in local/loans.hpp and
+// local/recalls.hpp.
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "agent/channels/channel_file.hpp"
 
 namespace nearwire::agent {
 
-// Two words of its Tenancy, and the socket that the agent knows it to stand for.
+class Barrier;
+
 struct SlotEnd {
-  channel::Atomic<uint32_t>* state;
-  channel::Atomic<int32_t>* descriptor;
-  uint64_t cookie;
+  [[nodiscard]] channel::End& shared() const { return memory->end(slot, side); }
+  [[nodiscard]] channel::End& peer() const { return memory->end(slot, 1 - side); }
+  [[nodiscard]] channel::Ring& incoming() const { return memory->slots[slot].ring[side]; }
+  [[nodiscard]] channel::Ring& outgoing() const { return memory->slots[slot].ring[1 - side]; }
+
+  channel::Channel* memory;
+  uint32_t slot;
+  uint32_t side;
+  uint64_t cookie;  // of the socket that the agent knows it to stand for
 };
 
-// Enters an end among those whose sockets are to reset on close, unless it has left or has been seen to.
-void add_reader(std::vector<SlotEnd>& readers, const SlotEnd& reader);
-
-// Takes off the bit that a probe or a widening sets while it has the socket.
-void end_loan(const SlotEnd& sender);
-
-// While it lives, the channel stays mapped and none of its slots is given out again.
+// While it lives, the channel stays mapped and none of its slots is given out again. The local part lets go
+// of it when the work that came with it is over, so `waiters` learn of that.
 class KeptSlots {
  public:
-  explicit KeptSlots(std::shared_ptr<ChannelFile> file) : file_(std::move(file)) { ++file_->slot_errands; }
+  explicit KeptSlots(std::shared_ptr<ChannelFile> file, std::shared_ptr<Barrier> waiters = nullptr)
+      : waiters_(std::move(waiters)), file_(std::move(file)) {
+    ++file_->slot_errands;
+  }
   KeptSlots(KeptSlots&&) = default;
   KeptSlots& operator=(KeptSlots&&) = delete;
   ~KeptSlots() {
@@ -35,6 +39,7 @@ class KeptSlots {
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
 
  private:
+  std::shared_ptr<Barrier> waiters_;  // the last to go
   std::shared_ptr<ChannelFile> file_;
 };
 

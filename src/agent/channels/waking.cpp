@@ -50,9 +50,4 @@ void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
   syscall(SYS_futex, &sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
-bool stir_sleepers(channel::Atomic<uint32_t>& sleeping) {
-  return (sleeping.load() & channel::kSleepsOnFutex) != 0 &&
-         syscall(SYS_futex, &sleeping, FUTEX_WAKE, 1, nullptr, nullptr, 0) > 0;
-}
-
 }  // namespace nearwire::agent

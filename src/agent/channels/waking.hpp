@@ -31,7 +31,5 @@ class BellFoundry {
 // frozen or killed before it could wake anyone. It leaves every request standing. A sleeper may be waiting
 // for a bell that the agent does not have, and then the peer's next call must wake it.
 void wake_sleepers(channel::Atomic<uint32_t>& sleeping);
-// For any ring. It changes nothing, so it misses a sleeper on its way into the kernel. True if it woke one.
-bool stir_sleepers(channel::Atomic<uint32_t>& sleeping);
 
 }  // namespace nearwire::agent

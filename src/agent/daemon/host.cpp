@@ -18,7 +18,7 @@ using nlohmann::json;
 
 constexpr int64_t kMostOffers = 131072;  // about 40 MiB of the agent's own memory
 
-// A quarter is kept for control clients, the fleet and hand-backs.
+// A quarter is kept for control clients, the fleet and loans.
 int64_t descriptors_for_vms() {
   constexpr int64_t kOwn = 32;  // about what an agent with no VM has open
   return std::max<int64_t>(sysconf(_SC_OPEN_MAX) - kOwn, 0) / 4 * 3;
@@ -67,7 +67,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
       peer_finder_(loop, settings_, crashes_),
       rota_(loop, handlers_.delayed),
       link_(loop),
-      local_(rota_, totals_, LeaseSigner(records_.lease_key), store_.folder(), link_.to_broker()),
+      local_(rota_, totals_, LeaseSigner(records_.lease_key), link_.to_broker()),
       broker_({rota_, link_.to_local(), quotas_, store_.records(), totals_, crashes_,
                LeaseSigner(records_.lease_key), std::chrono::seconds(settings_.probe_seconds),
                [this] {
@@ -123,8 +123,6 @@ void Host::close(bool has_successor, bool leaves_channels, std::function<void()>
 json Host::flush(bool has_successor) {
   link_.deliver();
   if (!has_successor) local_.announce_stop(std::chrono::seconds(settings_.restart_seconds));
-  // There may be no next worker to finish the hand-backs that are under way.
-  local_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
   count_bytes();
   store_.copy(totals_);
@@ -270,6 +268,10 @@ void Host::begin(json request, const Server::Reply& reply) {
   if (command == "traffic")
     return report_traffic(std::chrono::milliseconds(request.at("ms").get<int64_t>()), false, as_result,
                           reply);
+  if (command == "drain") {
+    obey(command, request);
+    return registry_.await_all_seals([respond] { respond([] { return json::object(); }); });
+  }
   if (command != "status") return reply(answer_with([&] { return obey(command, request); }));
   const auto answer = [=, this] { report_status(as_result, reply); };
   request.value("fresh", false) ? meter_.catch_up(answer) : answer();

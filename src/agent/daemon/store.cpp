@@ -8,7 +8,6 @@
 #include "agent/common/running_totals.hpp"
 #include "agent/common/scheduling.hpp"
 #include "agent/fleet/message.hpp"
-#include "agent/repair/hand_back_service.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -27,7 +26,6 @@ using nlohmann::json;
 constexpr char kLinkName[] = "live";        // in the state folder, to the store
 constexpr char kBackLinkName[] = "linked";  // in the store, to that link, once it has been made
 constexpr char kRecordsName[] = "records";
-constexpr const char* kNotesName = sockets::HandBackService::kFolderName;
 // Of release 0.4.0.
 constexpr int kDocumentVersion = 1;
 constexpr char kSpareDocuments[] = "/run/nearwire/spare";
@@ -77,7 +75,6 @@ Records remove_if_disowned(const fs::path& store) {
 // The lock keeps other agents from tidying it away.
 base::Descriptor open_store(const fs::path& store) {
   base::make_lockable_folder(store);
-  create_directories(store / kNotesName);
   permissions(store, fs::perms::owner_all);
   base::Descriptor folder = base::open_file(store, O_RDONLY | O_DIRECTORY);
   base::check(flock(folder.get(), LOCK_SH), "cannot lock {}", store.native());
@@ -162,15 +159,12 @@ std::vector<Declaration> declarations_in_document(const fs::path& state_folder) 
   return {};
 }
 
-// The fleet's files and the notes, by their paths in the store.
+// The fleet's files, by their paths in the store.
 std::map<fs::path, std::string> other_files_in(const fs::path& state_folder) {
   std::map<fs::path, std::string> files;
   for (const std::string name : kFleetsFiles) {
     if (exists(state_folder / name)) files[name] = base::read_file(state_folder / name);
   }
-  if (!is_directory(symlink_status(state_folder / kNotesName))) return files;
-  for (const fs::path& note : fs::directory_iterator(state_folder / kNotesName))
-    files[kNotesName / note.filename()] = base::read_file(note);
   return files;
 }
 
@@ -208,7 +202,6 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
   // Release 0.4.0 would believe them, however old they had become.
   disk_.add([folder = state_folder_, spare = spare_document_of(state_folder_)] {
     for (const char* name : kFleetsFiles) unlink((folder / name).c_str());
-    if (is_symlink(folder / kNotesName)) unlink((folder / kNotesName).c_str());
     unlink(spare.c_str());
   });
   publish();
@@ -239,7 +232,6 @@ void Store::take_over(const Briefing& briefing) {
     log::warning("state_ignored", {{"error", error.what()}});
   }
   records_.replace(*records);
-  disk_.add([notes = state_folder_ / kNotesName] { remove_all(notes); });
 }
 
 // Nothing else outlasts a reboot.
@@ -326,7 +318,7 @@ void Store::publish() {
 }
 
 void Store::repair() {
-  if (access((folder_ / kNotesName).c_str(), F_OK) != 0) {
+  if (struct stat folder{}; fstat(lock_.get(), &folder) != 0 || folder.st_nlink == 0) {
     try {
       lock_ = open_store(folder_);
       *is_unpublished_ = true;
@@ -352,9 +344,6 @@ json Store::close(bool is_last) {
   records_.table().repair();
   json document =
       document_of(records_.table().rows(), records_.table().failure().empty() ? opened_ : steady_now());
-  // That release finishes a hand-back that is held up only if it finds the note.
-  if (std::error_code gone; !is_empty(folder_ / kNotesName, gone))
-    disk_.add([state = state_folder_, store = folder_] { link(state / kNotesName, store / kNotesName); });
   if (is_last) {
     disk_.add([state = state_folder_, store = folder_, text = document.dump()] {
       base::replace_file(state / kDocumentName, {text}, kPrivate);

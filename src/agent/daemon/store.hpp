@@ -1,5 +1,5 @@
-// The one place for the agent's live state: its records, its totals, the fleet's files and the notes of
-// hand-backs. It is a folder under /run/nearwire/live, and so in memory, and it outlives the supervisor. The
+// The one place for the agent's live state: its records, its totals and the fleet's files.
+// It is a folder under /run/nearwire/live, and so in memory, and it outlives the supervisor. The
 // state folder only links to it, so neither a slow disk nor an old copy there can harm it.
 //
 // Release 0.4.0 kept its records as one document, in the state folder and with the supervisor. One that it

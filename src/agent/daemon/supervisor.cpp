@@ -16,7 +16,6 @@
 #include "agent/agent.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/processes/process.hpp"
-#include "agent/repair/spare_folder.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -281,7 +280,6 @@ class Supervisor {
   base::Descriptor lock_;
   base::Descriptor totals_ = file_of("");
   base::Descriptor fleet_ = file_of("");  // only a worker of release 0.4.0 uses it
-  base::Descriptor spare_folder_ = sockets::make_spare_folder();
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;

@@ -33,6 +33,7 @@ struct MonitoredVm {
   pid_t pid = 0;           // the VM has crashed when this process ends. 0: only `remove` can say so
   uint64_t admission = 0;  // tells this registration from an earlier one of the same run
   Forward forward{};       // in place of `netns`, for a VM with a kernel of its own
+  std::function<void()> warn_partners = [] {};  // is called when its process ends, before any reset
 };
 
 enum class Exit {
@@ -131,6 +132,7 @@ class CrashMonitor {
     Time seen_alive;  // before this worker began to watch its process
     bool is_host;
     NetnsName netns;
+    std::function<void()> warn_partners;
     bool is_being_dumped = false;
     bool is_replaced = false;
     // Set when it is found with no link. Ticks count it down, so a standstill does not.

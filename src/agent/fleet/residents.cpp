@@ -90,7 +90,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Ti
                    vm.admission,
                    seen_alive,
                    is_host,
-                   netns};
+                   netns,
+                   vm.warn_partners};
   if (departed) node_.depart(resident, steady_now());
   if (departed || netns.cookie == 0) {
     witness::forget(netns.cookie);
@@ -439,6 +440,7 @@ void CrashMonitor::anchor_ended(const Anchor& anchor, Time seen_alive) {
   note_end(anchor);
   for (const auto& [name, vm] : vms_) {
     if (vm.resident.anchor != anchor) continue;
+    vm.warn_partners();
     if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
     if (!vm.departed) note_crash({name, vm.resident.keys, vm.netns, std::max(seen_alive, vm.seen_alive)});
     ended_.emplace(name, !vm.departed && seen_alive != kForever);

@@ -37,6 +37,11 @@ std::shared_ptr<Share> share_of(int64_t capacity) {
   return std::make_shared<Share>(std::make_shared<Quota>(capacity));
 }
 
+std::string lasting_key(const std::filesystem::path& file) {
+  if (!exists(file)) base::replace_file(file, LeaseSigner::make_key());
+  return base::read_file(file);
+}
+
 }  // namespace
 
 InnerAgent::InnerAgent(asio::io_context& loop, const std::filesystem::path& folder)
@@ -44,18 +49,17 @@ InnerAgent::InnerAgent(asio::io_context& loop, const std::filesystem::path& fold
       rota_(loop, [](Clock::duration) {}),
       totals_(base::Descriptor(memfd_create("nearwire-totals", MFD_CLOEXEC)).get()),
       netns_(std::make_shared<Netns>("/proc/self/ns/net")),
-      local_(rota_, totals_, signer_, folder, std::bind_front(&InnerAgent::pass_on, this)),
+      signer_(lasting_key(folder / "lease-key")),
+      local_(rota_, totals_, signer_, std::bind_front(&InnerAgent::pass_on, this)),
       slices_(loop, folder / "slices", std::bind_front(&InnerAgent::tell_host, this)),
       saved_(loop, netns_->descriptor.get(), folder / "saved-sockets"),
       check_(loop, netns_->descriptor.get(), std::bind_front(&InnerAgent::tell_host, this)),
       sealing_(loop),
       next_read_(loop),
       next_count_(loop) {
-  local_.device_channels = std::bind_front(&SliceTable::granted, &slices_);
   local_.hear(to_local::AddVm{kVm, kName, netns_, share_of(sysconf(_SC_OPEN_MAX)), share_of(kMostLetters)});
   local_.hear(to_local::Recover{{{kVm, 0}}});
-  local_.hear(to_local::OpenPartingDoor{kVm, true});
-  seal_channels();
+  seal_channels(slices_.granted());
   const auto read_later = [this](serial::Lines::End) {
     lose_host();
     next_read_.expires_after(kBetweenReads);
@@ -110,8 +114,12 @@ void InnerAgent::act(const serial::List& message) {
   list_connections(local_.site(kVm), message.ticket, std::bind_front(&InnerAgent::tell_host, this));
 }
 
-void InnerAgent::act(const serial::ResetOnClose& message) {
-  local_.hear(to_local::ResetOnClose{message.session, keep(message.slots), ends_of(message.slots)});
+void InnerAgent::act(const serial::Recall& message) {
+  local_.hear(to_local::Recall{message.session, keep(message.slots), ends_of(message.slots).at(0)});
+}
+
+void InnerAgent::act(const serial::Wake& message) {
+  local_.hear(to_local::Wake{message.session, keep(message.slots), ends_of(message.slots).at(0)});
 }
 
 void InnerAgent::act(const serial::Probe& message) {
@@ -125,9 +133,8 @@ void InnerAgent::act(const serial::Widen& message) {
 }
 
 void InnerAgent::act(const serial::BeginSeal& message) {
-  local_.hear(to_local::BeginSeal{message.slots.channel,
-                                  static_cast<int>(message.side),
-                                  {message.session, keep(message.slots), ends_of(message.slots)}});
+  local_.hear(to_local::BeginSeal{message.session, keep(message.slots), ends_of(message.slots),
+                                  message.slots.channel, static_cast<int>(message.side)});
 }
 
 // The broker's own futex calls reach nobody in this kernel.
@@ -145,12 +152,7 @@ void InnerAgent::act(const to_local::EndSeal& message) {
 void InnerAgent::act(const to_local::OpenDoor& message) {
   local_.hear(to_local::TakeDoor{kVm, netns_->listen(wire::kAgentAddress, kName)});
   local_.hear(message);
-  has_door_ = true;
   local_.hear(to_local::SealOrphans{kVm, 0});  // which tells the processes to call
-}
-
-void InnerAgent::act(const to_local::ShutDoors& message) {
-  if (std::exchange(has_door_, false)) local_.hear(to_local::ShutDoors{kVm, message.is_departing, true});
 }
 
 void InnerAgent::act(to_local::Examine& message) {
@@ -159,8 +161,11 @@ void InnerAgent::act(to_local::Examine& message) {
 }
 
 void InnerAgent::act(to_local::Tell& message) {
-  if (auto* const attach = std::get_if<wire::Attach>(&message.message))
+  if (auto* const attach = std::get_if<wire::Attach>(&message.message)) {
     attach->restore = saved_.answer(message.session, attach->token);
+    signer_.write(slices_.of(attach->channel).file->memory(), DeviceChannel::kIdInLeases, attach->slot,
+                  attach->side, {message.cookie});
+  }
   if (const auto* refusal = std::get_if<wire::Refuse>(&message.message);
       refusal != nullptr && refusal->is_kept == 0)
     saved_.answer(message.session, refusal->token);
@@ -184,19 +189,15 @@ KeptSlots InnerAgent::keep(const serial::Slots& slots) {
 }
 
 std::vector<SlotEnd> InnerAgent::ends_of(const serial::Slots& slots) const {
-  auto* const start = reinterpret_cast<std::byte*>(&slices_.of(slots.channel).file->memory());
+  channel::Channel& memory = slices_.of(slots.channel).file->memory();
   std::vector<SlotEnd> ends;
   ends.reserve(slots.ends.size());
-  for (const serial::Slots::End& end : slots.ends) {
-    ends.push_back({reinterpret_cast<decltype(SlotEnd::state)>(start + end.state),
-                    reinterpret_cast<decltype(SlotEnd::descriptor)>(start + end.descriptor), end.cookie});
-  }
+  for (const serial::Slots::End& end : slots.ends) ends.push_back({&memory, end.slot, end.side, end.cookie});
   return ends;
 }
 
 void InnerAgent::pass_on(to_broker::Message message) {
   const auto send = [this]<typename Message>(Message& one) {
-    if constexpr (std::is_same_v<Message, to_broker::Taking>) takings_.insert(one.ticket);
     if constexpr (std::is_same_v<Message, to_broker::Began>) pids_[one.session] = one.pid;
     if constexpr (std::is_same_v<Message, to_broker::Ended>) pids_.erase(one.session);
     if constexpr (std::is_same_v<Message, to_broker::Began> || std::is_same_v<Message, to_broker::Ended>)
@@ -206,16 +207,6 @@ void InnerAgent::pass_on(to_broker::Message message) {
     if constexpr (serial::kIsAmong<Message, serial::ToHost>) tell_host(std::move(one));
   };
   std::visit(send, message);
-  if (!has_host_) answer_takers();
-}
-
-void InnerAgent::act(const to_local::AnswerTaker& message) {
-  takings_.erase(message.ticket);
-  local_.hear(message);
-}
-
-void InnerAgent::answer_takers() {
-  while (!takings_.empty()) act(to_local::AnswerTaker{*takings_.begin()});
 }
 
 bool InnerAgent::tell_host(const serial::ToHost& message) {
@@ -229,14 +220,13 @@ void InnerAgent::lose_host() {
   slices_.retire_all();
   saved_.forget_offers();
   check_.lose_host();
-  if (!slices_.assigned().empty()) seal_channels();
+  if (!slices_.assigned().empty()) seal_channels(slices_.granted());
   while (!slices_.assigned().empty()) {
     local_.hear(to_local::EndSeal{slices_.assigned().begin()->first});
     slices_.end(slices_.assigned().begin()->first);
   }
-  act(to_local::ShutDoors{kVm, true});
+  local_.hear(to_local::ShutDoor{kVm});
   local_.hear(to_local::Dismiss{kVm});
-  answer_takers();
 }
 
 // The port reports a host's end apart from its bytes, so that may come after the next host's Hello.
@@ -245,22 +235,25 @@ void InnerAgent::say_that_host_is_lost() {
   port_->write(serial::encode<serial::ToHost>(serial::Synced{0, nonce_}));
 }
 
-void InnerAgent::seal_channels() {
-  sealing_.add(
-      [channels = slices_.granted(), signer = signer_] {
-        for (const DeviceChannel& each : channels) seal_orphan(each, signer);
-      },
-      [this](const auto&) {
-        local_.hear(to_local::SealOrphans{kVm, 0});
-      });  // which pages the processes
+void InnerAgent::seal_channels(std::vector<DeviceChannel> channels) {
+  auto job = [channels = std::move(channels), signer = signer_]() mutable {
+    std::erase_if(channels, [&](const DeviceChannel& each) { return seal_orphan(each, signer); });
+    return std::move(channels);
+  };
+  sealing_.add(std::move(job), [this](std::future<std::vector<DeviceChannel>> result) {
+    local_.hear(to_local::SealOrphans{kVm, 0});  // which pages the processes
+    std::vector<DeviceChannel> unfinished = result.get();
+    if (unfinished.empty()) return;
+    const auto pause = std::make_shared<asio::steady_timer>(rota_.loop(), std::chrono::seconds(1));
+    pause->async_wait([this, pause, unfinished](std::error_code) { seal_channels(unfinished); });
+  });
 }
 
 void InnerAgent::stop() {
   constexpr std::chrono::seconds kMoment{1};
   lose_host();
-  local_.hear(to_local::ShutDoors{kVm, true});
   sealing_.await_idle(kMoment);
-  local_.hand_backs().await_idle(kMoment);
+  local_.site(kVm).errands.await_idle(kMoment);
 }
 
 void InnerAgent::count_now_and_then() {

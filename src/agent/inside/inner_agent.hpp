@@ -29,15 +29,13 @@ class InnerAgent {
   void act(const serial::List& message);
   void act(const serial::Ruled& message) { check_.hear(message); }
   void act(const fleet::RemoteNews& message) { check_.hear(message); }
-  void act(const serial::ResetOnClose& message);
+  void act(const serial::Recall& message);
+  void act(const serial::Wake& message);
   void act(const serial::Probe& message);
   void act(const serial::Widen& message);
   void act(const serial::BeginSeal& message);
   void act(const to_local::EndSeal& message);
   void act(const to_local::OpenDoor& message);
-  // The parting door is never shut. A process tries one door after the other, and must not miss both.
-  void act(const to_local::ShutDoors& message);
-  void act(const to_local::AnswerTaker& message);
   void act(to_local::Examine& message);
   void act(to_local::Tell& message);
   KeptSlots keep(const serial::Slots& slots);
@@ -49,9 +47,7 @@ class InnerAgent {
   void lose_host();
   void say_that_host_is_lost();
   // With no host, nobody else can.
-  void seal_channels();
-  // With no host, no socket can get a slot.
-  void answer_takers();
+  void seal_channels(std::vector<DeviceChannel> channels);
   void count_now_and_then();
 
   base::Descriptor unread_port_;  // opened first, since only one agent at a time can have it
@@ -59,7 +55,7 @@ class InnerAgent {
   RunningTotals totals_;
   Figures counted_;  // what of `totals_` a host has been told
   std::shared_ptr<const Netns> netns_;
-  LeaseSigner signer_{LeaseSigner::make_key()};
+  LeaseSigner signer_;
   Local local_;
   SliceTable slices_;
   SavedSockets saved_;
@@ -68,9 +64,7 @@ class InnerAgent {
   std::shared_ptr<serial::Lines> port_;
   uint64_t nonce_ = 0;  // of the last host
   bool has_host_ = false;
-  bool has_door_ = false;
   std::map<SessionId, pid_t> pids_;
-  std::set<Ticket> takings_;  // that await their answer
   Clock::time_point next_look_at_firewall_;
   asio::steady_timer next_read_;
   asio::steady_timer next_count_;

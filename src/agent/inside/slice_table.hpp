@@ -3,10 +3,10 @@
 #include <asio/steady_timer.hpp>
 #include <map>
 
+#include "agent/channels/device_channel.hpp"
 #include "agent/common/errands.hpp"
 #include "agent/inside/dax.hpp"
 #include "agent/inside/pci.hpp"
-#include "agent/local/takers.hpp"
 #include "agent/serial/messages.hpp"
 #include "base/table.hpp"
 

@@ -8,8 +8,8 @@ namespace nearwire::agent {
 namespace {
 
 constexpr std::chrono::milliseconds kPauseWhenFull{10};
-// So many callers at a time are heard even if their VM has no descriptors to spare. A hand-back is for a
-// connection that exists, and would otherwise lose its bytes.
+// So many callers at a time are heard even if their VM has no descriptors to spare. A recall is for a
+// connection that exists, and its bytes would otherwise wait.
 constexpr long kReservedCallers = 8;
 constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
 
@@ -45,13 +45,8 @@ bool holds_bell(const Process& process, const wire::Mailbox& mailbox, int bell) 
 
 }  // namespace
 
-Door::Door(asio::io_context& loop, Site& site, Handlers handlers, base::Descriptor listener,
-           bool has_departed)
-    : site_(site),
-      handlers_(std::move(handlers)),
-      has_departed_(has_departed),
-      listener_(loop, listener.release()),
-      pause_(loop) {}
+Door::Door(asio::io_context& loop, Site& site, Handlers handlers, base::Descriptor listener)
+    : site_(site), handlers_(std::move(handlers)), listener_(loop, listener.release()), pause_(loop) {}
 
 auto Door::in_turn(std::function<void()> task) {
   return [self = shared_from_this(), task = std::move(task)](std::error_code) {
@@ -99,25 +94,15 @@ void Door::hear(Callers::iterator caller) {
   base::Descriptor socket(caller->socket.release());
   const std::shared_ptr<void> reserve = std::move(caller->reserve);
   callers_.erase(caller);
-  serve(request, std::move(socket), std::move(descriptors), reserve);
+  serve(request, std::move(socket), std::move(descriptors));
   // Behind whatever of the caller's is waiting to be closed.
   if (reserve) site_.closings.add([reserve] {});
 }
 
-void Door::serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors,
-                 const std::shared_ptr<void>& reserve) {
-  if (const auto* hand_back = std::get_if<wire::HandBack>(&request)) {
-    return site_.discard(handlers_.hand_back(
-        {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]), reserve,
-         std::shared_ptr<const base::Descriptor>(site_.netns, &site_.netns->descriptor)}));
-  }
-  if (const auto* taken = std::get_if<wire::Taken>(&request); taken != nullptr) {
-    return handlers_.taken({std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]),
-                            taken->descriptor, has_departed_, Claim(site_.descriptors, 3), reserve});
-  }
-  if (const auto* unread = std::get_if<wire::Unread>(&request)) handlers_.unread(*unread);
-  if (const auto* hello = std::get_if<wire::Hello>(&request); hello != nullptr && handlers_.greet)
-    greet(*hello, socket, descriptors);
+void Door::serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors) {
+  if (const auto* recall = std::get_if<wire::Recall>(&request)) handlers_.recall({site_.id, *recall});
+  if (const auto* recall = std::get_if<wire::RecallSocket>(&request)) handlers_.recall({site_.id, *recall});
+  if (const auto* hello = std::get_if<wire::Hello>(&request)) greet(*hello, socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });
   site_.discard(std::move(descriptors));
@@ -137,8 +122,7 @@ void Door::greet(const wire::Hello& hello, base::Descriptor& socket,
                    hello.keeps_channels != 0});
 }
 
-void Door::close(bool is_departing) {
-  has_departed_ |= is_departing;
+void Door::close() {
   shutdown(listener_.native_handle(), SHUT_RDWR);
   while (accept_one()) {
   }

@@ -7,41 +7,25 @@
 
 #include "agent/local/requests.hpp"
 #include "agent/local/session.hpp"
-#include "agent/repair/hand_back_service.hpp"
 
 namespace nearwire::agent {
 
 // The listener inside one VM's namespace. It follows each caller up to its first message.
 class Door : public std::enable_shared_from_this<Door> {
  public:
-  // A wire::Taken. See takers.hpp.
-  struct Taker {
-    base::Descriptor connection;
-    base::Descriptor socket;
-    base::Descriptor holder;
-    int holders_descriptor;
-    bool has_departed;
-    Claim claim;
-    std::shared_ptr<void> reserve;
-  };
-
-  // `greet` may be empty.
   struct Handlers {
     std::function<void(Session::Greeting)> greet;
-    // Returns the descriptors that it does not keep.
-    std::function<std::vector<base::Descriptor>(sockets::HandBackService::Request)> hand_back;
-    std::function<void(Taker)> taken;
-    std::function<void(const wire::Unread&)> unread;
+    std::function<void(to_broker::AskedRecall)> recall;
   };
 
   // Callers queue up until `open`.
-  Door(asio::io_context& loop, Site& site, Handlers handlers, base::Descriptor listener, bool has_departed);
+  Door(asio::io_context& loop, Site& site, Handlers handlers, base::Descriptor listener);
 
   void open() {
     if (!std::exchange(is_opened_, true)) await_caller();
   }
   // Hands on every first message that has been sent. Any later one fails, and the address is free on return.
-  void close(bool is_departing);
+  void close();
 
  private:
   struct Caller {
@@ -57,13 +41,11 @@ class Door : public std::enable_shared_from_this<Door> {
   void admit();
   bool accept_one();
   void hear(Callers::iterator caller);
-  void serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors,
-             const std::shared_ptr<void>& reserve);
+  void serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors);
   void greet(const wire::Hello& hello, base::Descriptor& socket, std::vector<base::Descriptor>& descriptors);
 
   Site& site_;
   Handlers handlers_;
-  bool has_departed_;
   bool is_opened_ = false;
   asio::posix::stream_descriptor listener_;
   asio::steady_timer pause_;

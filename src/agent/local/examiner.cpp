@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <list>
 
-#include "agent/repair/guard.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "sockets/references.hpp"
@@ -110,11 +109,6 @@ std::chrono::seconds timeout_from(Read read) try {
   return kNever;
 }
 
-// Without them hand-backs are refused, which `doctor` reports.
-void load_modules() try { sockets::Guard::load_modules(); } catch (const std::exception& error) {
-  log::warning("modules_not_loaded", {{"error", error.what()}});
-}
-
 }  // namespace
 
 // The host's, once for each job that can be running, so that they do not take turns.
@@ -147,7 +141,6 @@ Examiner::Examiner(asio::io_context& loop, const to_broker::Line& broker)
       broker_(broker),
       threads_(examining_threads()),
       host_(std::make_shared<HostFirewalls>(threads_ + 1)),
-      modules_(base::JobQueue().start([] { load_modules(); })),
       batches_(loop, threads_, Errands::Growth::kAtOnce),
       askings_(loop) {
   if (const int refusal = sockets::bpf_refusal())
@@ -169,8 +162,7 @@ void Examiner::examine(const Site& site, std::vector<Case> cases) {
 void Examiner::start_job() {
   if (gathered_.empty()) return;
   gathered_cases_ = 0;
-  auto job = [hosts = host_, modules = modules_, batches = std::exchange(gathered_, {})] {
-    modules.wait();
+  auto job = [hosts = host_, batches = std::exchange(gathered_, {})] {
     std::vector<to_broker::Examined> answers;
     hosts->lend([&](Conntrack& host) { answers = examine_all(batches, host); });
     return answers;

@@ -35,7 +35,6 @@ class Examiner {
   const to_broker::Line& broker_;
   size_t threads_;
   std::shared_ptr<HostFirewalls> host_;
-  std::shared_future<void> modules_;  // those that a hand-back needs. No offer is examined before
   Errands batches_;
   Errands askings_;
   std::vector<Batch> gathered_;  // for the next job

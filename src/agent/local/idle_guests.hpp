@@ -14,8 +14,7 @@ class IdleGuests {
   // A guest has its bell until it ends or executes another program, so the bell tells it from a successor.
   struct Bell {
     int descriptor = -1;
-    uint64_t inode = 0;               // 0 if there is no socket at that descriptor
-    bool is_of_last_release = false;  // such a guest never gets a session
+    uint64_t inode = 0;  // 0 if there is no socket at that descriptor
   };
 
   static Bell bell_of(const Process& process, int descriptor) {
@@ -31,9 +30,8 @@ class IdleGuests {
   }
 
   // Visits those that still run, until `visit` returns false.
-  void each(const std::function<bool(const Process&)>& visit, bool with_last_release = true) const {
+  void each(const std::function<bool(const Process&)>& visit) const {
     for (const auto& [pid, bell] : bells_) {
-      if (bell.is_of_last_release && !with_last_release) continue;
       if (const Process process(pid); has(process, bell) && !visit(process)) return;
     }
   }

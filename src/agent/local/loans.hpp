@@ -1,8 +1,8 @@
 // What the agent does to the socket behind one end of a slot. It borrows the socket from its process, and
 // changes it under the socket's lock. The VM can make either step wait, so both are for its errands.
 //
-// A guest that leaves the slot meanwhile waits for Tenancy::kLingerDone, so as a rule no loan outlasts the
-// program's own close.
+// A guest that leaves the slot meanwhile waits for channel::End::is_borrowed, so as a rule no loan outlasts
+// the program's own close.
 #pragma once
 
 #include <functional>
@@ -14,15 +14,22 @@
 
 namespace nearwire::agent {
 
-// Makes some sockets of one process send a reset if it dies, and keep a first urgent byte, as they would with
-// their unread bytes in the kernel.
-// It may run twice for one end, even at once.
-// If the process has died, its idle child is looked for in the namespace with the inode `netns`.
-void reset_on_close(const Process& process, const std::vector<SlotEnd>& readers, ino_t netns = 0);
+enum class Loan {
+  kMade,
+  kNeedless,  // the end has left its slot, or its descriptor is no longer that socket
+  kRefused,   // the process is ending, or the kernel will not lend
+};
 
-// Calls `use` with the socket, unless that is not to be had or something else is happening to the end.
-void with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use);
+// Calls `use` with the end's socket, if that is to be had.
+Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use);
 
+// Sets a send buffer of any size, and leaves the kernel as free to tune it as it was.
+void force_send_buffer(int socket, uint32_t bytes);
+
+// These two pass over an end that is lent already, or is not attached.
+
+void with_loan_if_undisturbed(const Lender& lender, const SlotEnd& end,
+                              const std::function<void(int socket)>& use);
 void widen_buffer(const Process& process, const SlotEnd& sender, const wire::Widen& message);
 
 }  // namespace nearwire::agent

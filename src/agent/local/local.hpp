@@ -11,7 +11,6 @@
 #include "agent/local/network_watch.hpp"
 #include "agent/local/prober.hpp"
 #include "agent/local/survey.hpp"
-#include "agent/local/takers.hpp"
 #include "agent/placement/homes.hpp"
 
 namespace nearwire::agent {
@@ -20,9 +19,7 @@ class Local : Session::Handler {
  public:
   static constexpr size_t kMostSessionsInVm = 2048;
 
-  // `notes` is the folder for the notes of hand-backs.
-  Local(Rota& rota, RunningTotals& totals, const LeaseSigner& signer, const std::filesystem::path& notes,
-        to_broker::Line broker);
+  Local(Rota& rota, RunningTotals& totals, const LeaseSigner& signer, to_broker::Line broker);
 
   void hear(to_local::Message message);
 
@@ -33,15 +30,11 @@ class Local : Session::Handler {
   // The guests keep their rings for that long, or for good if another agent adopts them by then.
   void announce_stop(std::chrono::seconds grace);
   Homes& homes() { return homes_; }
-  sockets::HandBackService& hand_backs() { return hand_backs_; }
   // An arrival has no time for this, so a report does it. False if there is no need. Otherwise it calls
   // `done` when it has looked, or after a while if the VM is slow.
   bool look_for_idle_guests(VmId vm, std::function<void()> done);
   // For reports.
   [[nodiscard]] const Site& site(VmId vm) const { return *sites_.at(vm); }
-
-  // For the agent inside a VM to replace.
-  std::function<std::vector<DeviceChannel>()> device_channels = [] { return std::vector<DeviceChannel>(); };
 
  private:
   using Surveys = std::map<Site*, std::shared_ptr<Survey>>;
@@ -51,16 +44,10 @@ class Local : Session::Handler {
   void act(to_local::DropVm& message);
   void act(to_local::TakeDoor& message, Site& site);
   static void act(to_local::OpenDoor& message, Site& site);
-  void act(to_local::OpenPartingDoor& message, Site& site);
-  static void act(to_local::ShutDoors& message, Site& site);
+  static void act(to_local::ShutDoor& message, Site& site);
   static void act(to_local::ExpectUnmetGuests& message, Site& site);
-  void act(to_local::AwaitStragglers& message, Site& site);
   void act(to_local::AskFirewalls& message);
   void act(to_local::WatchNetworks& message) { networks_.set_watching(message.is_wanted); }
-  void act(to_local::AnswerTaker& message);
-  Door::Handlers handlers_for(Site& site);
-  void note_taking(Site& site, Door::Taker taker);
-  void watch_last_straggler(Site& site, bool may_have_heirs);
 
   // sessions.cpp: processes, and their sockets.
   void act(to_local::Dismiss& message, Site& site);
@@ -69,10 +56,11 @@ class Local : Session::Handler {
   void act(to_local::Tell& message, Session& session);
   static void act(to_local::Notify& message, Session& session);
   void act(to_local::HangUp& message, Session& session);
-  static void act(to_local::ResetOnClose& message, Session& session);
+  static void act(to_local::Recall& message, Session& session);
+  static void act(to_local::Wake& message, Session& session);
   void act(to_local::Probe& message, Session& session);
   static void act(to_local::Widen& message, Session& session);
-  void act(to_local::BeginSeal& message);
+  void act(to_local::BeginSeal& message, Session& session);
   void act(to_local::EndSeal& message);
   void said(Session& session, const Request& request) override;
   void ended(Session& session) override;
@@ -99,7 +87,6 @@ class Local : Session::Handler {
   Prober prober_{rota_.loop(), broker_};
   MapWatch maps_{rota_.loop()};
   Homes homes_{rota_.loop()};
-  sockets::HandBackService hand_backs_;
   Examiner examiner_{rota_.loop(), broker_};
   std::map<VmId, std::unique_ptr<Site>> sites_;
   NetworkWatch networks_{rota_.loop(), sites_, broker_};
@@ -107,8 +94,7 @@ class Local : Session::Handler {
   std::map<std::pair<const Site*, pid_t>, Session*> absent_;           // some of those
   std::set<const Session*> told_of_far_;                               // likewise
   std::unordered_multimap<uint64_t, std::shared_ptr<Pager>> sealing_;  // by channel, until EndSeal
-  std::map<Ticket, std::packaged_task<void()>> takings_;               // until AnswerTaker
-  uint64_t numbers_ = 0;                                               // of sessions and takings
+  uint64_t numbers_ = 0;                                               // of sessions
 };
 
 }  // namespace nearwire::agent

@@ -1,25 +1,25 @@
-// Seals the channels that a survey has found and that the agent does not adopt: those of another release or
-// of a forgotten agent, and those that only one of their two processes still has.
+// Seals the channels that a survey has found and that the agent does not adopt: those of a forgotten agent,
+// and those that only one of their two processes still has.
 #pragma once
 
 #include <unordered_set>
 
+#include "agent/channels/device_channel.hpp"
 #include "agent/channels/lease.hpp"
 #include "agent/local/survey.hpp"
-#include "agent/local/takers.hpp"
 
 namespace nearwire::agent {
 
 enum class Sealed {
   kAll,
-  kUncertain,  // a channel went from its process, perhaps to a child, so another survey is needed
-  kNotAll,     // the VM may have an open channel: one of an unknown layout, or one of too many
+  kUncertain,  // a channel went from its process, or a recall is unfinished, so another survey is needed
+  kNotAll,     // the VM may have an open channel: one of another layout, or one of too many
 };
 
 // On the VM's errand. `adopted` are the inodes to leave alone. Every step can be repeated, so it does not
 // matter where an earlier agent was killed. Paging the guests is left to the caller.
 Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
-// The same for this kernel's side of a channel between two.
-void seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer);
+// The same for this kernel's side of a channel between two. False if a recall is unfinished.
+bool seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer);
 
 }  // namespace nearwire::agent

@@ -48,7 +48,8 @@ void Prober::run(std::shared_ptr<Task> task) {
     const Lender lender(*task->process);
     std::erase_if(task->unanswered, [&](Task::Sender& sender) {
       bool is_answered = false;
-      with_loan(lender, sender.end, [&](int socket) { is_answered = sender.probe.ask(socket); });
+      with_loan_if_undisturbed(lender, sender.end,
+                               [&](int socket) { is_answered = sender.probe.ask(socket); });
       return is_answered;
     });
   }

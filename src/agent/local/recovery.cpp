@@ -108,15 +108,6 @@ bool Local::look_for_idle_guests(VmId vm, std::function<void()> done) {
 
 // Each step waits for all VMs, since a channel has two ends, but not for long. Nothing else is waiting yet.
 void Local::act(to_local::Recover& message) {
-  hand_backs_.take_over_notes(
-      [this](uint64_t cookie) -> std::shared_ptr<const base::Descriptor> {
-        const auto found =
-            std::ranges::find(sites_, cookie, [](const auto& entry) { return entry.second->netns->cookie; });
-        if (found == sites_.end()) return nullptr;
-        return {found->second->netns, &found->second->netns->descriptor};
-      },
-      borrow_from_any_holder);
-
   const auto listing = std::make_shared<ProcessListing>();
   to_broker::OlderNamespaces older;
   for (const Located& process : listing->processes) older.inodes.insert(process.netns);
@@ -181,7 +172,7 @@ std::unordered_set<ino_t> Local::find_channels(const Surveys& surveys) {
   std::map<ino_t, std::array<std::optional<Holder>, 2>> holders;
   for (const auto& [site, survey] : surveys) {
     for (FoundGuest& guest : survey->guests) {
-      if (!guest.files || guest.pager->mailbox().wire_version != wire::kVersion) continue;
+      if (!guest.files) continue;
       for (const FoundChannel& found : guest.channels) {
         for (const int side : {0, 1}) {
           if (found.name.pids[side] == guest.task) holders[found.memfd.inode][side] = {site, &guest, &found};
@@ -209,8 +200,7 @@ std::unordered_set<ino_t> Local::find_channels(const Surveys& surveys) {
 
 void Local::count(const Survey& found, const std::string& vm) {
   for (const FoundGuest& guest : found.guests) {
-    if (guest.pager && guest.pager->mailbox().wire_version == wire::kVersion)
-      count_bytes(guest.pager->mailbox(), totals_, vm);
+    if (guest.pager) count_bytes(guest.pager->mailbox(), totals_, vm);
   }
 }
 

@@ -30,16 +30,12 @@ bool is_valid(const wire::Grow& /*grow*/) {
   return true;
 }
 
-bool is_valid(const wire::Unread& unread) {
-  return unread.side < 2 && (unread.slot < channel::kSlots || unread.slot == wire::Unread::kEverySlot);
+bool is_valid(const wire::Recall& recall) {
+  return recall.side < 2 && recall.slot < channel::kSlots;
 }
 
-bool is_valid(const wire::HandBack& hand_back) {
-  return hand_back.wire_version == wire::HandBack::kVersion;
-}
-
-bool is_valid(const wire::Taken& taken) {
-  return taken.descriptor >= 0;
+bool is_valid(const wire::RecallSocket& /*recall*/) {
+  return true;
 }
 
 bool is_valid(const wire::Widen& widen) {
@@ -77,12 +73,10 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       return parse_as<wire::Mapped>(bytes, descriptors == 0);
     case wire::Type::kGrow:
       return parse_as<wire::Grow>(bytes, descriptors == 0);
-    case wire::Type::kUnread:
-      return parse_as<wire::Unread>(bytes, descriptors == 0);
-    case wire::Type::kHandBack:
-      return parse_as<wire::HandBack>(bytes, descriptors == 2);
-    case wire::Type::kTaken:
-      return parse_as<wire::Taken>(bytes, descriptors == 2);
+    case wire::Type::kRecall:
+      return parse_as<wire::Recall>(bytes, descriptors == 0);
+    case wire::Type::kRecallSocket:
+      return parse_as<wire::RecallSocket>(bytes, descriptors == 0);
     case wire::Type::kWiden:
       return parse_as<wire::Widen>(bytes, descriptors == 0);
     case wire::Type::kProbe:

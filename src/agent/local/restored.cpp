@@ -40,10 +40,8 @@ void RestoredSockets::correct(sockets::Sequences& numbers, const sockets::Flow& 
   const base::Descriptor socket(
       open(fmt::format("/proc/{}/fd/{}", holder.pid(), descriptor).c_str(), O_PATH | O_CLOEXEC));
   struct stat status {};
-  if (fstat(socket.get(), &status) != 0 || !S_ISSOCK(status.st_mode) || status.st_ino != inode ||
-      status.st_mtim.tv_nsec == wire::rebased_tag(status))
-    return;
-  const std::array<timespec, 2> times{timespec{lost->received, wire::hand_back_stamp(status)},
+  if (fstat(socket.get(), &status) != 0 || !S_ISSOCK(status.st_mode) || status.st_ino != inode) return;
+  const std::array<timespec, 2> times{timespec{lost->received, 0},
                                       timespec{lost->sent, wire::restored_tag(status)}};
   const std::string path = fmt::format("/proc/self/fd/{}", socket.get());
   if (!wire::is_restored(status) && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) != 0) return;

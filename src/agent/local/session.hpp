@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <memory>
 #include <span>
 
@@ -71,7 +72,8 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
     return read_socket_records(mailbox_file_.get(), count);
   }
 
-  bool is_group_named = false;  // to the broker
+  bool is_group_named = false;                    // to the broker
+  std::shared_future<std::set<pid_t>> survivors;  // once it has ended: the other processes in its VM
 
  private:
   static constexpr uint8_t kFullUrgency = 2;

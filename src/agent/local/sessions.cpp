@@ -1,13 +1,40 @@
 #include "agent/local/loans.hpp"
 #include "agent/local/local.hpp"
+#include "agent/local/recalls.hpp"
 #include "base/log.hpp"
+#include "protocol/channel/waking.hpp"
 
 namespace nearwire::agent {
 namespace {
 
-auto job_for(to_local::ResetOnClose& message, const Session& session) {
-  return [message = std::move(message), process = session.shared_process(),
-          netns = session.site().netns->inode] { reset_on_close(*process, message.readers, netns); };
+// The broker learns that it is over when the last copy has gone.
+struct ChannelRecall {
+  KeptSlots slots;
+  std::vector<SlotEnd> writers;  // that are left
+  std::shared_ptr<const Process> process;
+};
+
+// The kernel may lack memory for the bytes, or another recall may have the socket.
+void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_ptr<ChannelRecall> work,
+                    Clock::duration pause) {
+  errands.add([&loop, errands, work = std::move(work), pause] {
+    work->writers = recall_ends(*work->process, work->writers, Scope::kChannel);
+    if (work->writers.empty()) return;
+    asio::post(loop, [&loop, errands, work, pause] {
+      const auto timer = std::make_shared<asio::steady_timer>(loop, pause);
+      timer->async_wait([&loop, errands, work, pause, timer](std::error_code) {
+        keep_recalling(loop, errands, work, std::min<Clock::duration>(2 * pause, std::chrono::seconds(1)));
+      });
+    });
+  });
+}
+
+std::set<pid_t> others_in(ino_t netns, pid_t dead) {
+  Residents residents(netns);
+  residents.update();
+  std::set<pid_t> tasks = residents.tasks();
+  tasks.erase(dead);
+  return tasks;
 }
 
 // So many of its calls would go over TCP during a rest that a round of its own is cheaper.
@@ -18,7 +45,7 @@ bool is_urgent(const wire::Offer& offer) {
 
 }  // namespace
 
-// Sessions leave half of the VM's descriptors for its channels and hand-backs.
+// Sessions leave half of the VM's descriptors for its channels and callers.
 bool Local::has_room_for_session(const Site& site) {
   const auto others = std::ssize(site.sessions);
   return std::cmp_less(others, kMostSessionsInVm) &&
@@ -34,7 +61,6 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().seconds_to_leave.store(0);
   session->mailbox().mapless_at.store(0);  // it may be of another machine
   site.sessions.insert(session);
-  site.may_have_unmet_guests = true;  // its descendants
   sessions_.emplace(session->id(), session.get());
   site.idle_guests.remove(pid);
   homes_.add(session->mailbox().home, pid, [&site](auto job) { site.errands.add(std::move(job)); });
@@ -75,9 +101,9 @@ void Local::said(Session& session, const Request& request) {
       name_group(session);
       session.note_urgency(is_urgent(message));
     }
-    if constexpr (std::is_same_v<Message, wire::Unread>) {
+    if constexpr (std::is_constructible_v<decltype(to_broker::AskedRecall::message), Message>) {
       session.note_urgency(true);
-      broker_(to_broker::Unread{session.site().id, message});
+      broker_(to_broker::AskedRecall{session.site().id, message});
     } else if constexpr (std::is_constructible_v<decltype(to_broker::Said::message), Message>) {
       broker_(to_broker::Said{session.id(), message});
     } else if constexpr (!std::is_same_v<Message, Unknown>) {
@@ -171,8 +197,18 @@ void Local::act(to_local::Notify& message, Session& session) {
   message.wakes ? session.pager()->page(message.notices) : session.pager()->post(message.notices);
 }
 
-void Local::act(to_local::ResetOnClose& message, Session& session) {
-  session.site().errands.add(job_for(message, session));
+// If it fails, the broker's next look at the ring asks again.
+void Local::act(to_local::Recall& message, Session& session) {
+  session.site().errands.add([message = std::move(message), process = session.shared_process()] {
+    recall_ends(*process, {message.writer}, Scope::kSlot);
+  });
+}
+
+void Local::act(to_local::Wake& message, Session& session) {
+  const SlotEnd& end = message.end;
+  channel::announce(end.memory->doorbell[end.side], end.slot, end.incoming());
+  wake_sleepers(end.incoming().sleeping);
+  session.pager()->page(wire::Mailbox::kSeals);
 }
 
 void Local::act(to_local::Probe& message, Session& session) {
@@ -185,19 +221,25 @@ void Local::act(to_local::Widen& message, Session& session) {
   });
 }
 
-// If the session is gone, the broker's time limit ends the seal.
-void Local::act(to_local::BeginSeal& message) {
-  const auto found = sessions_.find(message.unread.session);
-  if (found == sessions_.end()) return;
-  Session& session = *found->second;
-  // The news of its death may still be waiting for its turn.
-  if (session.has_ended())
-    message.unread.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
+void Local::act(to_local::BeginSeal& message, Session& session) {
   sealing_.emplace(message.channel, session.pager());
-  if (message.unread.readers.empty()) return;
-  session.site().errands.add(job_for(message.unread, session),
-                             [this, answer = to_broker::ReadersSet{message.channel, message.side}](
-                                 const auto&) { broker_(answer); });
+  // The news of its death may still be waiting for its turn.
+  if (session.has_ended()) {
+    message.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
+    if (message.writers.empty()) return;
+    // One search serves all the process's channels.
+    if (!session.survivors.valid())
+      session.survivors =
+          std::async(std::launch::deferred, others_in, session.site().netns->inode, session.process().pid());
+    session.site().errands.add([message = std::move(message), survivors = session.survivors] {
+      release_to_heirs(survivors.get(), message.writers);
+    });
+  } else if (!message.writers.empty()) {
+    keep_recalling(rota_.loop(), session.site().errands,
+                   std::make_shared<ChannelRecall>(ChannelRecall{
+                       std::move(message.slots), std::move(message.writers), session.shared_process()}),
+                   std::chrono::milliseconds(1));
+  }
 }
 
 void Local::act(to_local::EndSeal& message) {

@@ -19,8 +19,7 @@ Site::Site(Rota& rota, to_local::AddVm vm)
       offers(std::move(vm.offers)),
       turns(std::make_shared<Turns>(rota)),
       errands(rota.loop(), kMostErrandThreads),
-      closings(rota.loop()),
-      stragglers_end(rota.loop()) {
+      closings(rota.loop()) {
   backstop::open_account(netns->cookie);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
 #include <memory>
 #include <set>
 
@@ -33,14 +32,9 @@ struct Site {
   Errands closings;  // apart, since a departure waits for the others, and a socket can linger for hours
 
   std::shared_ptr<Door> door;
-  std::shared_ptr<Door> parting_door;
   std::set<std::shared_ptr<Session>> sessions;
   IdleGuests idle_guests;
-  bool may_have_unmet_guests = false;
-  bool needs_survey = false;      // for `idle_guests` to be whole
-  std::vector<pid_t> stragglers;  // of a removed VM. Only the last is watched
-  pid_t newest_known_task = 0;    // when those were listed
-  asio::posix::stream_descriptor stragglers_end;
+  bool needs_survey = false;  // for `idle_guests` to be whole
 };
 
 }  // namespace nearwire::agent

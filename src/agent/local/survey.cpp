@@ -1,6 +1,5 @@
 #include "agent/local/survey.hpp"
 
-#include "agent/local/last_release.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::agent {
@@ -19,16 +18,13 @@ void find_mailbox(FoundGuest& guest, const std::shared_ptr<const Process>& proce
                   const std::shared_ptr<Share>& descriptors) {
   base::Descriptor file = process->open(memfd);
   auto mailbox = map_foreign_memfd<wire::Mailbox>(file.get());
-  if (!mailbox || mailbox->wire_version < last_release::kWireVersion ||
-      mailbox->wire_version > wire::kVersion)
-    return;
+  if (!mailbox || mailbox->wire_version != wire::kVersion) return;
   base::Descriptor bell;
   if (descriptors && descriptors->room() >= kFilesOfGuest) {
     guest.files.emplace(FoundGuest::Files{process, std::move(file), Claim(descriptors, kFilesOfGuest)});
     bell = borrow_bell(*process, *mailbox);
   }
   guest.bell = IdleGuests::bell_of(*process, mailbox->bell_descriptor.load());
-  guest.bell.is_of_last_release = mailbox->wire_version != wire::kVersion;
   guest.mailbox = memfd;
   guest.pager = std::make_shared<Pager>(std::move(mailbox), std::move(bell), closings);
 }

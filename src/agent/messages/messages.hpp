@@ -1,7 +1,7 @@
 // All that passes between a host's broker and the local part in a kernel.
 //
 // The broker decides: which VMs are here, which offers pair, who gets memory, and when rings end. The local
-// part does what needs the VMs' kernel: doors, sessions, mailboxes, lookups, loans and hand-backs. No message
+// part does what needs the VMs' kernel: doors, sessions, mailboxes, lookups, loans and recalls. No message
 // returns anything. Each direction keeps its order, and a message about something that is gone is dropped.
 //
 // Messages hold values, descriptors, and handles of memory or of a quota that both parts have.
@@ -21,7 +21,7 @@
 
 namespace nearwire::agent {
 
-// None is ever used again. The local part numbers sessions and takings, and the broker the rest.
+// None is ever used again. The local part numbers sessions, and the broker the rest.
 enum class VmId : uint64_t {};
 enum class SessionId : uint64_t {};
 using Ticket = uint64_t;  // joins a request and its answer
@@ -50,15 +50,8 @@ struct TakeDoor {
 struct OpenDoor {
   VmId vm;
 };
-// For hand-backs and takers alone. It can be repeated.
-struct OpenPartingDoor {
+struct ShutDoor {
   VmId vm;
-  bool has_departed;
-};
-struct ShutDoors {
-  VmId vm;
-  bool is_departing;
-  bool keeps_parting_door = false;
 };
 // Hangs up all its sessions. The broker has sealed their channels.
 struct Dismiss {
@@ -70,19 +63,13 @@ struct SealOrphans {
   Ticket ticket;
 };
 // The same for the VMs that an earlier agent had, but channels that both of their processes have are Found.
-// It comes once, and also has that agent's hand-backs finished.
+// It comes once.
 struct Recover {
   std::map<VmId, Ticket> vms;
 };
-// The VM has had another agent. Any of its processes may have unread bytes from then, and never call.
+// The VM has had another agent. Any of its processes may be a guest from then, and never call.
 struct ExpectUnmetGuests {
   VmId vm;
-};
-// Watches the processes of a removed VM that may need its parting door: these, and those that were dismissed.
-// Answered by Stragglers, and again when none is left.
-struct AwaitStragglers {
-  VmId vm;
-  std::vector<pid_t> pids;
 };
 // Answered by Firewalls.
 struct AskFirewalls {
@@ -115,6 +102,7 @@ struct Tell {
   SessionId session;
   std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far> message;
   Enclosures enclosures{};
+  uint64_t cookie = 0;  // with an Attach: of its socket
 };
 struct Notify {
   SessionId session;
@@ -124,16 +112,18 @@ struct Notify {
 struct HangUp {
   SessionId session;
 };
-// The answer to Taking.
-struct AnswerTaker {
-  Ticket ticket;
-};
 
-// About the sockets of a session's slots. See local/loans.hpp.
-struct ResetOnClose {
+// About the sockets of a session's slots. See local/loans.hpp and local/recalls.hpp.
+struct Recall {
   SessionId session;
   KeptSlots slots;
-  std::vector<SlotEnd> readers;
+  SlotEnd writer;
+};
+// Has the guest look at a sealed slot.
+struct Wake {
+  SessionId session;
+  KeptSlots slots;
+  SlotEnd end;
 };
 // Answered by Unanswered, if any of them gets no answer from its peer within that time.
 struct Probe {
@@ -149,21 +139,22 @@ struct Widen {
   SlotEnd end;
   wire::Widen request;
 };
-// One side's part in broker/sealing.hpp. Answered by ReadersSet, if there are readers.
+// One side's part in broker/sealing.hpp. It is tried until it succeeds, even if the session ends.
 struct BeginSeal {
+  SessionId session;
+  KeptSlots slots;
+  std::vector<SlotEnd> writers;
   uint64_t channel;
   int side;
-  ResetOnClose unread;
 };
 // Pages both processes, even if their sessions have ended since BeginSeal.
 struct EndSeal {
   uint64_t channel;
 };
 
-using Message =
-    std::variant<AddVm, DropVm, TakeDoor, OpenDoor, OpenPartingDoor, ShutDoors, Dismiss, SealOrphans, Recover,
-                 AwaitStragglers, AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, AnswerTaker,
-                 ResetOnClose, Probe, Widen, BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks>;
+using Message = std::variant<AddVm, DropVm, TakeDoor, OpenDoor, ShutDoor, Dismiss, SealOrphans, Recover,
+                             AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, Recall, Wake, Probe, Widen,
+                             BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_local
@@ -184,10 +175,6 @@ struct OrphansSealed {
 // The namespaces that had processes at Recover, and are no VM's.
 struct OlderNamespaces {
   std::set<ino_t> inodes;
-};
-struct Stragglers {
-  VmId vm;
-  std::vector<pid_t> pids;
 };
 // How soon the host's firewall or the VM's own forgets a silent connection, for each VM where one does.
 struct Firewalls {
@@ -245,16 +232,10 @@ struct Said {
   SessionId session;
   std::variant<wire::Offer, wire::Mapped, wire::Grow, wire::Widen, wire::Probe> message;
 };
-// It may come from a forked child, which has no session.
-struct Unread {
+// It may come from a process that has no session.
+struct AskedRecall {
   VmId vm;
-  wire::Unread message;
-};
-// A process has taken the socket that these sessions have at that descriptor.
-struct Taking {
-  Ticket ticket;
-  std::vector<SessionId> holders;
-  int descriptor;
+  std::variant<wire::Recall, wire::RecallSocket> message;
 };
 // Nothing more comes from the session, which lasts until HangUp or Dismiss.
 struct Ended {
@@ -266,14 +247,9 @@ struct Unanswered {
   uint64_t channel;
   std::vector<uint64_t> cookies;  // of the sockets
 };
-struct ReadersSet {
-  uint64_t channel;
-  int side;
-};
 
-using Message = std::variant<OrphansSealed, OlderNamespaces, Stragglers, Firewalls, NetworkChanged,
-                             HostsNetworkChanged, Examined, Began, InGroup, Found, Resumed, Said, Unread,
-                             Taking, Ended, Unanswered, ReadersSet>;
+using Message = std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged,
+                             Examined, Began, InGroup, Found, Resumed, Said, AskedRecall, Ended, Unanswered>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

@@ -188,6 +188,20 @@ base::Descriptor Process::open(const Memfd& memfd) const {
   return {};
 }
 
+bool Process::is_ending() const {
+  constexpr int kFieldsBeforeFlags = 6;  // after the name
+  constexpr unsigned kExiting = 4;       // PF_EXITING
+  const uint64_t failures_before = failed_looks();
+  for (const Numbered& thread : numbers_in(open_at(folder_.get(), "task"))) {
+    const std::string stat = read(fmt::format("task/{}/stat", thread.number));
+    std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+    std::string ignored;
+    for (int field = 0; field < kFieldsBeforeFlags; ++field) fields >> ignored;
+    if (unsigned flags = 0; fields >> flags && (flags & kExiting) == 0) return false;
+  }
+  return failed_looks() == failures_before;
+}
+
 base::Descriptor Process::pidfd() const {
   base::Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   // If the process's folder in /proc has gone, the pidfd may be of another process with the same id.
@@ -198,26 +212,18 @@ base::Descriptor Process::borrow(int descriptor) const {
   return Lender(*this).borrow(descriptor);
 }
 
+// A process whose first thread has ended lends only through another, which needs Linux 6.9.
+Lender::Lender(pid_t pid) {
+  constexpr int kOfThread = O_EXCL;  // PIDFD_THREAD
+  const std::optional<Located> located = locate(pid);
+  if (!located) return;
+  pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, located->task, 0)));
+  if (!pidfd_) pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, located->task, kOfThread)));
+}
+
 base::Descriptor Lender::borrow(int descriptor) const {
   return base::Descriptor(
       static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0, BACKSTOP_AGENTS_TAKE)));
-}
-
-base::Descriptor borrow_from_any_holder(int netns, uint64_t inode, uint64_t cookie) {
-  struct stat wanted {};
-  fstat(netns, &wanted);
-  const std::string name = fmt::format("socket:[{}]", inode);
-  base::Descriptor found;
-  for (const Located& located : live_processes()) {
-    if (found || located.netns != wanted.st_ino) continue;
-    const Process process(located.task);
-    process.each_descriptor([&](int descriptor, std::string_view link) {
-      if (found || link != name) return;
-      base::Descriptor socket = process.borrow(descriptor);
-      if (socket_option<uint64_t>(socket.get(), SO_COOKIE) == cookie) found = std::move(socket);
-    });
-  }
-  return found;
 }
 
 }  // namespace nearwire::agent

@@ -63,6 +63,8 @@ class Process {
   [[nodiscard]] pid_t thread_group() const { return status_field("Tgid"); }
   [[nodiscard]] pid_t tracer() const { return status_field("TracerPid"); }
   [[nodiscard]] std::vector<pid_t> children() const;
+  // Whether it has ended, or all its threads have begun to.
+  [[nodiscard]] bool is_ending() const;
 
   // The memfds whose start it maps shared, and whose names begin with "nearwire-".
   [[nodiscard]] std::vector<Memfd> memfds() const;
@@ -85,6 +87,11 @@ class Process {
 class Lender {
  public:
   explicit Lender(const Process& process) : pidfd_(process.pidfd()) {}
+  // It uses none of the caller's descriptors, and so may meet a later process with that id.
+  explicit Lender(pid_t pid);
+
+  // False if the process could not be reached.
+  explicit operator bool() const { return static_cast<bool>(pidfd_); }
 
   // Duplicates one of the process's descriptors. The number may have been reused, even for another kind of
   // file, so the caller checks what it got.
@@ -93,9 +100,6 @@ class Lender {
  private:
   base::Descriptor pidfd_;
 };
-
-// A duplicate of a socket, from whichever process in the network namespace `netns` holds it, if any does.
-base::Descriptor borrow_from_any_holder(int netns, uint64_t inode, uint64_t cookie);
 
 // A socket-level option, or -1.
 template <typename T>

@@ -55,7 +55,6 @@ void RemoteLocal::tell(serial::ToVm message) {
   };
   const auto restore_ids = [&]<typename Message>(Message& one) {
     if constexpr (requires { one.session; }) restore(one.session);
-    if constexpr (std::is_same_v<Message, to_local::AnswerTaker>) restore(one.ticket);
     if constexpr (std::is_same_v<Message, to_local::Examine>) {
       for (to_local::Examine::Item& item : one.items) restore(item.session);
     }
@@ -113,12 +112,8 @@ void RemoteLocal::check(const serial::Listed& message) {
 }
 
 serial::Slots RemoteLocal::lend(KeptSlots kept, const std::vector<SlotEnd>& ends) {
-  const auto offset_of = [&kept](const void* word) -> uint32_t {
-    return reinterpret_cast<uintptr_t>(word) - reinterpret_cast<uintptr_t>(&kept.memory());
-  };
   serial::Slots slots{++tickets_, channels_.at(&kept.memory()), {}};
-  for (const SlotEnd& end : ends)
-    slots.ends.push_back({offset_of(end.state), offset_of(end.descriptor), end.cookie});
+  for (const SlotEnd& end : ends) slots.ends.push_back({end.slot, end.side, end.cookie});
   lent_.emplace(slots.ticket, std::move(kept));
   return slots;
 }
@@ -128,8 +123,12 @@ void RemoteLocal::send(to_local::Examine& message) {
   tell(std::move(message));
 }
 
-void RemoteLocal::send(to_local::ResetOnClose& message) {
-  tell(serial::ResetOnClose{message.session, lend(std::move(message.slots), message.readers)});
+void RemoteLocal::send(to_local::Recall& message) {
+  tell(serial::Recall{message.session, lend(std::move(message.slots), {message.writer})});
+}
+
+void RemoteLocal::send(to_local::Wake& message) {
+  tell(serial::Wake{message.session, lend(std::move(message.slots), {message.end})});
 }
 
 void RemoteLocal::send(to_local::Probe& message) {
@@ -141,14 +140,11 @@ void RemoteLocal::send(to_local::Widen& message) {
 }
 
 void RemoteLocal::send(to_local::BeginSeal& message) {
-  to_local::ResetOnClose& unread = message.unread;
-  sealing_.emplace(message.channel, message.side);
-  tell(serial::BeginSeal{unread.session, lend(std::move(unread.slots), unread.readers),
+  tell(serial::BeginSeal{message.session, lend(std::move(message.slots), message.writers),
                          static_cast<uint32_t>(message.side)});
 }
 
 void RemoteLocal::send(to_local::EndSeal& message) {
-  for (const int side : {0, 1}) sealing_.erase({message.channel, side});
   if (std::erase_if(channels_, [&](const auto& entry) { return entry.second == message.channel; }) > 0)
     tell(message);
 }
@@ -218,24 +214,13 @@ void RemoteLocal::check(const to_broker::Said& message) const {
   handlers_.broker(message);
 }
 
-void RemoteLocal::check(const to_broker::Unread& message) const {
-  check_request(message.message);
+void RemoteLocal::check(const to_broker::AskedRecall& message) const {
+  std::visit([](const auto& request) { check_request(request); }, message.message);
   handlers_.broker(message);
-}
-
-void RemoteLocal::check(to_broker::Taking& message) const {
-  if (message.holders.size() > Local::kMostSessionsInVm) base::fail("a socket has too many holders");
-  message.ticket = own(message.ticket);
-  for (SessionId& holder : message.holders) holder = own(holder);
-  handlers_.broker(std::move(message));
 }
 
 void RemoteLocal::check(const to_broker::Ended& message) {
   if (sessions_.erase(message.session) > 0) handlers_.broker(message);
-}
-
-void RemoteLocal::check(const to_broker::ReadersSet& message) {
-  if (sealing_.erase({message.channel, message.side}) > 0) handlers_.broker(message);
 }
 
 void RemoteLocal::check(const to_broker::Unanswered& message) const {

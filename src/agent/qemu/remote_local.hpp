@@ -32,7 +32,7 @@ class RemoteLocal {
   RemoteLocal(Rota& rota, uint32_t number, VmId vm, std::string name, base::Descriptor port,
               Handlers handlers);
 
-  // The `number` of the stay that a session or a taker's ticket comes from, or 0 for the host's own kernel.
+  // The `number` of the stay that a session comes from, or 0 for the host's own kernel.
   static uint32_t origin_of(uint64_t id) { return id >> kOwnBits; }
 
   // It leaves out those that mean nothing in such a VM.
@@ -59,7 +59,8 @@ class RemoteLocal {
   Ticket ask(Clock::duration limit, std::function<void(std::optional<Listing>)> then);
   serial::Slots lend(KeptSlots kept, const std::vector<SlotEnd>& ends);
   void send(to_local::Examine& message);
-  void send(to_local::ResetOnClose& message);
+  void send(to_local::Recall& message);
+  void send(to_local::Wake& message);
   void send(to_local::Probe& message);
   void send(to_local::Widen& message);
   void send(to_local::BeginSeal& message);
@@ -76,10 +77,8 @@ class RemoteLocal {
   void check(to_broker::Examined& message);
   void check(const to_broker::Began& message);
   void check(const to_broker::Said& message) const;
-  void check(const to_broker::Unread& message) const;
-  void check(to_broker::Taking& message) const;
+  void check(const to_broker::AskedRecall& message) const;
   void check(const to_broker::Ended& message);
-  void check(const to_broker::ReadersSet& message);
   void check(const to_broker::NetworkChanged& message) const { handlers_.broker(message); }
   void check(const to_broker::Unanswered& message) const;
   template <typename Id>
@@ -99,7 +98,6 @@ class RemoteLocal {
   SessionId newest_session_{};
   std::deque<std::vector<to_local::Examine::Item>> unexamined_;
   std::map<const channel::Channel*, uint64_t> channels_;  // their ids, until EndSeal
-  std::set<std::pair<uint64_t, int>> sealing_;            // the VM's own sides of those
   std::map<Ticket, KeptSlots> lent_;
   std::shared_ptr<std::map<Ticket, Question>> questions_ = std::make_shared<std::map<Ticket, Question>>();
   Ticket tickets_ = hello_.nonce;

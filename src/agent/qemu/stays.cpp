@@ -108,10 +108,6 @@ bool Stays::route(to_local::Message& message) {
   const auto choose = [&]<typename Message>(const Message& one) {
     if constexpr (std::is_same_v<Message, to_local::Arrival> || std::is_same_v<Message, to_local::EndSeal>) {
       for (const auto& [stay, machine] : heard_) machine->local->hear(one);
-    } else if constexpr (std::is_same_v<Message, to_local::BeginSeal>) {
-      return carry_by(one.unread.session);
-    } else if constexpr (std::is_same_v<Message, to_local::AnswerTaker>) {
-      return carry_by(one.ticket);
     } else if constexpr (requires { one.session; }) {
       return carry_by(one.session);
     } else if constexpr (requires { one.vm; }) {

@@ -158,7 +158,7 @@ bool Explainer::is_held_by_idle_guest(const Vm& vm, uint32_t inode) {
       process.each_descriptor([&](int, std::string_view file) { files.emplace(file), --left; }, left);
       return left > 0;
     };
-    local_.site(vm.id).idle_guests.each(note_files, false);
+    local_.site(vm.id).idle_guests.each(note_files);
   }
   return files.contains(fmt::format("socket:[{}]", inode));
 }

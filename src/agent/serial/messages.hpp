@@ -55,15 +55,19 @@ struct Assign {
 // KeptSlots, and some of their ends. Answered by Released.
 struct Slots {
   struct End {
-    uint32_t state;  // these two are offsets in the channel
-    uint32_t descriptor;
+    uint32_t slot;
+    uint32_t side;
     uint64_t cookie;
   };
   Ticket ticket;
   uint64_t channel;
   std::vector<End> ends;
 };
-struct ResetOnClose {
+struct Recall {
+  SessionId session;
+  Slots slots;
+};
+struct Wake {
   SessionId session;
   Slots slots;
 };
@@ -152,15 +156,14 @@ struct Counted {
   uint64_t on_tcp;
 };
 
-using ToVm =
-    std::variant<Hello, Plugged, Retire, Assign, ResetOnClose, Probe, Widen, BeginSeal, Sync, List, Ruled,
-                 fleet::RemoteNews, to_local::EndSeal, to_local::OpenDoor, to_local::ShutDoors,
-                 to_local::Dismiss, to_local::Arrival, to_local::Examine, to_local::Tell, to_local::Notify,
-                 to_local::HangUp, to_local::AnswerTaker, Restored>;
-using ToHost = std::variant<Hello, SliceFree, Drained, Released, Counted, Booted, Synced, Firewall,
-                            to_broker::NetworkChanged, Listed, Consult, Relay, to_broker::Examined,
-                            to_broker::Began, to_broker::Said, to_broker::Unread, to_broker::Taking,
-                            to_broker::Ended, to_broker::ReadersSet, to_broker::Unanswered>;
+using ToVm = std::variant<Hello, Plugged, Retire, Assign, Recall, Wake, Probe, Widen, BeginSeal, Sync, List,
+                          Ruled, fleet::RemoteNews, to_local::EndSeal, to_local::OpenDoor, to_local::ShutDoor,
+                          to_local::Dismiss, to_local::Arrival, to_local::Examine, to_local::Tell,
+                          to_local::Notify, to_local::HangUp, Restored>;
+using ToHost =
+    std::variant<Hello, SliceFree, Drained, Released, Counted, Booted, Synced, Firewall,
+                 to_broker::NetworkChanged, Listed, Consult, Relay, to_broker::Examined, to_broker::Began,
+                 to_broker::Said, to_broker::AskedRecall, to_broker::Ended, to_broker::Unanswered>;
 
 template <typename Message, typename Variant>
 inline constexpr bool kIsAmong = false;

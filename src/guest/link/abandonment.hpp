@@ -1,5 +1,6 @@
 // An agent that is stopped cannot know whether another will start, so it leaves the rings running. If none
-// does, nobody would keep firewalls informed or hand bytes back. So the process then goes to TCP by itself.
+// does, nobody would keep firewalls informed or recall an idle writer's bytes. So the process then goes to
+// TCP by itself.
 #pragma once
 
 #include "guest/link/mailbox.hpp"

@@ -60,16 +60,15 @@ long challenged(long socket) {
 }  // namespace
 
 long dial_for_session(int flags) {
-  return challenged(dial_agent(flags));
+  return challenged(dial(wire::kAgentAddress, flags));
 }
 
-long dial_agent(int flags) {
-  return dial(wire::kAgentAddress, flags);
-}
-
-long dial_for_hand_back(int flags) {
-  const long socket = dial_for_session(flags);
-  return socket == -ECONNREFUSED ? challenged(dial(wire::kPartingAddress, flags)) : socket;
+bool tell_agent_without_session(const void* message, size_t size) {
+  const long agent = dial(wire::kAgentAddress, SOCK_NONBLOCK);
+  if (agent < 0) return false;
+  const long result = sys(SYS_sendto, agent, message, size, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+  sys(SYS_close, agent);
+  return result > 0;
 }
 
 Identity identify(int socket) {
@@ -82,11 +81,11 @@ bool is_roots(int socket) {
   return get_option(socket, SOL_SOCKET, SO_PEERCRED, peer) && peer.uid == 0;
 }
 
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second, int third) {
-  const int descriptors[] = {first, second, third};
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {
+  const int descriptors[] = {first, second};
   iovec body{const_cast<void*>(message), size};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptors)] = {};
-  const size_t bytes = sizeof first * (second < 0 ? 1 : third < 0 ? 2 : 3);
+  const size_t bytes = sizeof descriptors;
   const msghdr header{nullptr, 0, &body, 1, control, CMSG_SPACE(bytes), 0};
   cmsghdr& rights = *CMSG_FIRSTHDR(&header);
   rights.cmsg_len = CMSG_LEN(bytes);

@@ -15,15 +15,12 @@ enum class Identity { kAgent, kImpostor, kNotYetKnown };
 // Returns a new socket connected to whoever has the agent's address, or -errno. Until `identify` says kAgent,
 // the caller reads nothing from it, and sends nothing except a session's messages to root.
 long dial_for_session(int flags);
-// The same, and it also reaches the agent of a VM that has departed.
-long dial_for_hand_back(int flags);
-// For a message that anybody may read, and that has no answer.
-long dial_agent(int flags);
+// For a message that anybody may read, and that has no answer. False if nobody listens.
+bool tell_agent_without_session(const void* message, size_t size);
 // Never waits.
 Identity identify(int socket);
 bool is_roots(int socket);
 
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1,
-                           int third = -1);
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second);
 
 }  // namespace nearwire::guest

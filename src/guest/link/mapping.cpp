@@ -8,7 +8,9 @@
 
 #include "guest/link/growable.hpp"
 #include "guest/link/hang_up.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
@@ -93,6 +95,15 @@ Mapping* unused_mapping() {
   return nullptr;
 }
 
+// Closing any descriptor of the bell drops the lock, and a process that is both sides has several.
+void lock_bell(Mapping& mapping) {
+  if (const Mapping* other = find_mapping(mapping.id, 1 - mapping.side)) {
+    mapping.shared->has_locked_bell[other->side].store(0);
+  } else if (!mapping.joins_two_kernels && set_process_mark(mapping.bell, wire::kHolderMark)) {
+    mapping.shared->has_locked_bell[mapping.side].store(1);
+  }
+}
+
 void close_bells(Mapping& mapping) {
   close_private(mapping.bell);
   if (mapping.joins_two_kernels) {
@@ -133,6 +144,39 @@ bool map_shared(Mapping& mapping, int memory) {
 
 }  // namespace
 
+// The flag is read again, since a living peer clears it before it closes its bell.
+bool Mapping::has_peer_died() {
+  if ((shared->header.state.load() & channel::Header::died(1 - static_cast<int>(side))) != 0) return true;
+  const Atomic<uint32_t>& has_lock = shared->has_locked_bell[1 - side];
+  const Locked locked(their_bell_lock);
+  return !sealed() && has_lock.load() != 0 && their_bell >= 0 && !find_mark(their_bell, wire::kHolderMark) &&
+         has_lock.load() != 0;
+}
+
+// With no lock to go by, the agent's word follows the reset.
+bool Mapping::has_peer_been_killed() {
+  const auto can_tell = [this] {
+    const uint32_t told = channel::Header::kSealed | channel::Header::died(1 - static_cast<int>(side));
+    return (shared->header.state.load() & told) != 0 || shared->has_locked_bell[1 - side].load() != 0;
+  };
+  while (!can_tell() && nap_within_ration()) {
+  }
+  return has_peer_died() && (shared->header.state.load() & channel::Header::kCrashed) == 0;
+}
+
+// Threads may race for the count, which only makes the ration inexact.
+bool Mapping::nap_within_ration() {
+  constexpr uint32_t kNapsPerSecond = 500;
+  if (const int64_t now = rough_now(); now - naps_since > kSecond) {
+    naps_since = now;
+    naps = 0;
+  }
+  if (naps >= kNapsPerSecond) return false;
+  ++naps;
+  nap(50 * kMicrosecond);
+  return true;
+}
+
 bool Tenants::prepare() {
   if (later_ == nullptr)
     later_ = static_cast<Atomic<Socket*>*>(map_private(channel::kSlots * sizeof *later_));
@@ -159,7 +203,6 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
     mapping->most_blocks = grant.most_blocks != 0 ? grant.most_blocks : channel::kBlocks;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
-    mapping->was_shown = false;
     mapping->bell = private_copy(descriptors[1]);
     mapping->their_bell = private_copy(grant.doorbell_value != 0 ? session : descriptors[2]);
     mapping->joins_two_kernels =
@@ -175,7 +218,9 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
     }
   }
   for (const int descriptor : descriptors) sys(SYS_close, descriptor);
-  return mapping != nullptr && mapping->in_use ? mapping : nullptr;
+  if (mapping == nullptr || !mapping->in_use) return nullptr;
+  lock_bell(*mapping);
+  return mapping;
 }
 
 Mapping* find_mapping(uint64_t id, uint32_t side) {
@@ -193,17 +238,8 @@ void map_ahead_of_growth() {
   });
 }
 
-bool map_whole_pool(Mapping& mapping) {
-  if (map_blocks(mapping, channel::kBlocks))
-    mapping.shared->header.mapped_blocks[mapping.side].store(channel::kBlocks);
-  return mapping.view.mapped_blocks.load() == channel::kBlocks;
-}
-
-bool set_inherited(Mapping& mapping, bool is_inherited) {
-  return sys(SYS_madvise, mapping.shared, sizeof(Channel), is_inherited ? MADV_DOFORK : MADV_DONTFORK) == 0;
-}
-
 void end_mapping(Mapping& mapping) {
+  mapping.shared->has_locked_bell[mapping.side].store(0);
   if (mapping.onlookers == 0) return clear(mapping);
   live_mappings.remove(index_of(mapping));
   ended_mappings.add(index_of(mapping));

@@ -55,7 +55,6 @@ struct alignas(64) Mapping {
   channel::View view;
   channel::Doorbell* peers_doorbell;  // in `shared`. Every write needs it
   bool in_use;
-  bool was_shown;  // to a child, so it carries no other connection (socket/idle_child.hpp)
   bool joins_two_kernels;
   uint32_t side;
   uint64_t id;           // the agent's
@@ -63,7 +62,7 @@ struct alignas(64) Mapping {
   int their_bell;        // between two kernels, a copy of the session's socket instead (link/hang_up.hpp)
   Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
   Tenants sockets;
-  uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
+  uint32_t naps;  // spent waiting for words that the other side can write, since `naps_since`
   int64_t naps_since;
   uint32_t onlookers;  // the sockets that have a slot in it
   uint32_t most_blocks;
@@ -72,6 +71,19 @@ struct alignas(64) Mapping {
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return *peers_doorbell; }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
+  // Whether the other side may have gone on in a copy of the memory, as it does after a migration.
+  [[nodiscard]] bool may_be_parted() const {
+    using channel::Header;
+    const uint32_t state = shared->header.state.load();
+    return (state & (Header::kSealed | Header::died(1 - static_cast<int>(side)))) == Header::kSealed;
+  }
+  // By the agent's word, or by the lock on its bell.
+  [[nodiscard]] bool has_peer_died();
+  // The same in a VM that lives on, for a peer whose socket has just been reset. It may wait a moment.
+  [[nodiscard]] bool has_peer_been_killed();
+
+  // One step of a wait that the other side could prolong. False if the channel has had its share for now.
+  bool nap_within_ration();
 };
 
 // Room for kMaxMappings, from the first channel on. It is never unmapped.
@@ -137,9 +149,6 @@ Mapping* find_mapping(uint64_t id, uint32_t side);
 // For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
 // have.
 void map_ahead_of_growth();
-// For a channel that the child of a fork is to inherit. Each is false if the kernel refuses.
-bool map_whole_pool(Mapping& mapping);
-bool set_inherited(Mapping& mapping, bool is_inherited);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
 // call this through `leave_channel`, once their sockets and sleepers are done with the bells.
 void end_mapping(Mapping& mapping);

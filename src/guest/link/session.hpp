@@ -46,6 +46,13 @@ template <typename Message>
 bool send_to_agent(const Message& message) {
   return send_to_agent(&message, sizeof message);
 }
+// The same even if the session is over or its queue full. In the child of a vfork, the session's number may
+// be any file's.
+template <typename Message>
+void tell_agent(const Message& message) {
+  if (in_vfork_child(front::this_thread()) || !send_to_agent(message))
+    tell_agent_without_session(&message, sizeof message);
+}
 // Offers leave a part of the socket's buffer free: a Mapped that does not fit ends the session.
 bool session_has_room_for_offer();
 

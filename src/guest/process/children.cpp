@@ -1,116 +1,56 @@
 // fork and vfork.
 //
-// No child may find other connections' bytes in a pool. So a fork ends the rings of all the process's
-// connections, and parent and child each get a copy of the unread bytes (socket/saved_bytes.hpp). A socket
-// returns to rings once it has one holder again (socket/holders.hpp), or while the child is idle
-// (socket/idle_child.hpp). A vfork ends no rings by itself (vfork.hpp).
+// A fork ends no rings. The child inherits no channel, since it must not find other connections' bytes in a
+// pool. It has the rings of a socket ended when it first uses that (socket/changing_hands.hpp). A vfork's
+// child does so in its parent's place (vfork.hpp).
 #include "guest/guest.hpp"
-#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
-#include "guest/process/exec.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
-#include "guest/process/showing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/arrival.hpp"
-#include "guest/socket/idle_child.hpp"
-#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
-#include "guest/socket/offers.hpp"
-#include "guest/socket/ring_proof.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-bool child_has_marks_to_set;  // during a fork, under process_lock
-
 bool is_connection(const Socket& socket) {
   return socket.kind == File::Kind::kSocket && socket.descriptor_count > 0 && !socket.is(State::kClosed) &&
          !socket.is(State::kListening);
 }
 
-// With process_lock. All are sealed first, so that the peers and the agent work on them side by side.
-bool seal_and_save_all() {
+// With process_lock. False if marks were refused for a socket with a slot, which must now be handed over.
+bool mark_for_child() {
+  bool has_marked_all = true;
   for (Socket& socket : sockets) {
-    if (!is_connection(socket)) continue;
-    resend_before_new_holder(socket);
-    end_rings(socket);
+    if (!is_connection(socket) || socket.holders.before_fork(socket.descriptor) || is_kernels_alone(socket))
+      continue;
+    owe_hand_over(socket);
+    has_marked_all = false;
   }
-  bool has_saved_all = true;
-  for (Socket& socket : sockets) {
-    if (is_connection(socket)) has_saved_all = has_saved_all && save_unread(socket);
-  }
-  return has_saved_all;
+  return has_marked_all;
 }
 
-// Where marks are refused, and no agent hands the bytes back.
-bool share_by_memory(Socket& socket) {
-  const InTurn turn(socket, socket.in.turn);
-  SavedBytes* saved = socket.saved.load();
-  return saved == nullptr || saved->share_by_memory();
-}
-
-// With no lock held. False if some socket has bytes that a child could not get.
-bool do_without_slots() {
-  HandBackPatience patience;
-  bool can_share_all = true;
-  for (Socket& each : sockets) {
-    if (is_kernels_alone(each)) continue;
-    const SocketInUse used(each.descriptor);
-    Socket* socket = used.get();
-    if (socket == nullptr) continue;
-    do_without_slot(*socket, patience);
-    can_share_all = can_share_all &&
-                    (can_be_shared(*socket) || try_hand_back(*socket, patience) || share_by_memory(*socket));
-  }
-  return can_share_all;
-}
-
-// Takes process_lock, and keeps it in any case.
-bool leave_channels() {
+// Takes process_lock, and keeps it.
+void prepare_fork() {
   process_lock.lock();
   child_is_starting();
-  if (!seal_and_save_all()) return false;
-  process_lock.unlock();
-  const bool can_share_all = do_without_slots();
-  handle_agent_notices();
-  process_lock.lock();
-  return can_share_all;
-}
-
-void prepare_fork() {
-  show_busy_channels();
-  child_has_marks_to_set = false;
-  bool has_family = false;
-  for (Socket& socket : sockets) {
-    child_has_marks_to_set |= is_connection(socket);
-    has_family |= socket.kind == File::Kind::kSocket && socket.holders.has_relatives();
-  }
-  if (child_has_marks_to_set && !has_family) found_family();
-  if (child_has_marks_to_set) expect_newborn();
-  for (Socket& socket : sockets) {
-    if (!is_connection(socket)) continue;
-    socket.holders.before_fork(socket.descriptor);
-    cover_write_under_way(socket);
-    pass_doubt_to_child(socket);
+  while (!mark_for_child()) {
+    process_lock.unlock();
+    pay_hand_overs();
+    process_lock.lock();
   }
   sets_before_fork();
 }
 
 // The child of a vfork cannot mark the sockets for a family, since the guest's table is not its own.
 void before_fork_in_vfork_child() {
-  hand_back_survivors();
-  HandBackPatience patience;
-  for_each_connection_of_child([&](Socket& socket) {
-    do_without_slot(socket, patience);
-    const Locked locked(process_lock);
-    expect_new_holder(socket);
-  });
+  Patience patience;
+  for_each_connection_of_child([&](Socket& socket) { hand_over_for_good(socket, patience); });
 }
 
 // It writes only what differs, so that a fork dirties few pages.
@@ -125,56 +65,39 @@ void forget_other_threads(Socket& socket) {
 void close_if_only_a_call_had_it(Socket& socket) {
   if (socket.kind == File::Kind::kFree || socket.descriptor_count > 0) return;
   close_private(socket.descriptor);
-  close_proof_pipe(socket);
   advance(socket, Event::kClose);
 }
 
 }  // namespace
 
-bool before_child(Child child) {
+void before_child(Child child) {
   Thread& thread = front::this_thread();
   if (in_vfork_child(thread)) {
     if (child == Child::kFork && follows_descriptors()) before_fork_in_vfork_child();
-    return true;
+    return;
   }
-  end_idleness();
   make_room_for_one_descriptor();  // for CLONE_PIDFD
   before_mask_is_inherited();
   thread.starting_child = follows_descriptors();
-  if (!thread.starting_child) return true;
-  if (child != Child::kFork) {
-    const Locked locked(process_lock);
-    begin_vfork_loan(thread);
-    child_is_starting();
-    return true;
-  }
-  thread.starting_child = leave_channels();
-  if (thread.starting_child) {
-    prepare_fork();
-    return true;
-  }
-  child_has_started();
-  process_lock.unlock();
-  return false;
+  if (!thread.starting_child) return;
+  if (child == Child::kFork) return prepare_fork();
+  const Locked locked(process_lock);
+  begin_vfork_loan(thread);
+  child_is_starting();
 }
 
-void after_child_in_parent(Child child, long result) {
+void after_child_in_parent(Child child) {
   Thread& thread = front::this_thread();
   if (in_vfork_child(thread) || !std::exchange(thread.starting_child, false)) return;
   if (child == Child::kFork) {
     sets_after_fork_in_parent();
-    if (child_has_marks_to_set) note_newborn(result);
-    spell_after_fork_in_parent(result);
-    for (Socket& socket : sockets) {
-      if (socket.slot.load() != nullptr) close_proof_pipe(socket);
-    }
   } else {
     lock_and_end_vfork_loan(thread);
-    sets_after_vfork(owe_hand_back_for_set);
+    sets_after_vfork(owe_hand_over);
   }
   child_has_started();
   process_lock.unlock();
-  pay_hand_backs();
+  pay_hand_overs();
   handle_agent_notices();
 }
 
@@ -191,21 +114,25 @@ void after_fork_in_child() {
   for (Socket& socket : sockets) {
     forget_other_threads(socket);
     close_if_only_a_call_had_it(socket);
-    if (is_connection(socket)) socket.holders.after_birth(socket.descriptor);
   }
   sets_after_fork_in_child();
-  forget_session_after_fork();
-  if (child_has_marks_to_set) newborn_is_marked();
+  forget_session();
 }
 
 void before_exit() {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
-  const Locked locked(process_lock);
-  // A peer's later bytes then meet the kernel's FIN, and are not taken for bytes that this process died on.
-  // The other holders get their last chance of proof.
-  for (Socket& socket : sockets) {
-    if (is_connection(socket)) stamp_end(socket), end_rings(socket);
+  {
+    const Locked locked(process_lock);
+    // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).
+    for (Socket& socket : sockets) {
+      if (!is_connection(socket) || is_kernels_alone(socket)) continue;
+      end_rings(socket);
+      if (!has_unread_in_ring(socket)) stamp_end(socket);
+    }
   }
+  for_each_open_socket([](Socket& socket) {
+    if (socket.out.has_run) end_run_beside_writers(socket);
+  });
 }
 
 }  // namespace nearwire::guest

@@ -9,12 +9,12 @@
 #include "guest/link/notices.hpp"
 #include "guest/process/confinement.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/late_close.hpp"
 #include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/unseen_close.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
@@ -27,20 +27,6 @@ namespace nearwire::guest {
 namespace {
 
 using Kind = File::Kind;
-
-// A forked child often closes the sockets of a set that it goes on to take through exec. The next program
-// would not hear of the bytes that they have unread. With no lock held.
-void hand_back_for_next_program(int descriptor) {
-  const Socket* socket = socket_at(descriptor);
-  if (socket == nullptr || !socket->is(State::kSaved) || socket->watches == nullptr ||
-      !socket->holders.may_be_shared())
-    return;
-  const SocketInUse closing(descriptor);
-  HandBackPatience patience;
-  if (closing.get() != nullptr && knows_more_than_kernel(*closing.get()) &&
-      is_in_set_that_survives_exec(*closing.get()))
-    try_hand_back(*closing.get(), patience);
-}
 
 // Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
 // `end_closing` must follow before the lock is free.
@@ -71,7 +57,7 @@ void before_replacing(int from, int onto) {
     keep_on_tcp(descriptor, wire::Reason::kShared);
     give_set_to_kernel(descriptor);
   }
-  pay_hand_backs();
+  pay_hand_overs();
 }
 
 bool is_listener(int descriptor) {
@@ -92,12 +78,11 @@ void await_acceptors(int descriptor) {
 }
 
 // Once the guest has forgotten such a socket, no other thread may read it, or give it to a child or to the
-// next program. With unread bytes it never lingers.
+// next program.
 bool could_mislead_other_threads(int descriptor) {
   const Socket* socket = socket_at(descriptor);
   return *channel::single_threaded == 0 && socket != nullptr &&
-         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->doubt.load() != 0 ||
-          socket->holders.has_relatives());
+         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->holders.has_relatives());
 }
 
 // dup2 cannot park its descriptor, so it waits for the calls that may use that. Here it does so with no lock
@@ -106,8 +91,7 @@ bool is_ready_for_replacing(int onto) {
   constexpr int64_t kPatience = 20 * kMillisecond;
   Socket* socket = socket_at(onto);
   if (socket == nullptr) return !is_parked(onto);
-  return await_fresh_descriptors(*socket, kPatience) &&
-         (socket->saved.load() == nullptr || TurnsIfFree(*socket, kPatience));
+  return await_fresh_descriptors(*socket, kPatience);
 }
 
 // Programs count on the next file to get the number, so the close gives a running call the time to finish.
@@ -149,14 +133,13 @@ long copy_descriptor(const Call& call) {
     if (!replaces) note_new_number(result);
     return result;
   }
-  if (replaces) follow_unseen_copies(onto);
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
   if (replaces && from != onto) OtherFile::give_back_number(onto);
   LateClose replaced;
   const Locked locked(process_lock);
   if (replaces) await_end_of_loans(onto);
-  if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) hand_back_for_vfork_children(onto);
+  if (replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0) recall_before_close(onto);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces &&
       (from == onto || (call.number == SYS_dup3 && (static_cast<int>(call.arg[2]) & ~O_CLOEXEC) != 0) ||
@@ -186,14 +169,12 @@ long copy_descriptor(const Call& call) {
 long duplicate(const Call& call) {
   const long result = make_descriptors(call, copy_descriptor);
   end_dislodging();
-  pay_hand_backs();
+  pay_hand_overs();
   return result;
 }
 
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
-  follow_unseen_copies(descriptor);
-  hand_back_for_next_program(descriptor);
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
@@ -201,7 +182,7 @@ long close_descriptor(const Call& call) {
     const OnExit dislodged(end_dislodging);
     const Locked locked(process_lock);
     await_acceptors(descriptor);
-    hand_back_for_vfork_children(descriptor);
+    recall_before_close(descriptor);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
     OtherFile::close_copies_of(descriptor);
     const bool is_urgent = could_mislead_other_threads(descriptor);

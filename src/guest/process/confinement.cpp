@@ -5,14 +5,12 @@
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/closing.hpp"
-#include "guest/process/exec.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/deadline.hpp"
@@ -41,15 +39,8 @@ void stop_following() {
 
 // The guest may see none of its later calls, which can give the next program any of its sockets.
 void keep_vfork_child_on_tcp() {
-  hand_back_survivors();
-  HandBackPatience patience;
-  for_each_connection_of_child([&](Socket& socket) {
-    {
-      const Locked locked(process_lock);
-      expect_new_holder(socket);
-    }
-    hand_back(socket, patience);
-  });
+  Patience patience;
+  for_each_connection_of_child([&](Socket& socket) { hand_over_for_good(socket, patience); });
 }
 
 // A call that is passed starts again after a held signal's handler, and would wait for the agent again.
@@ -59,21 +50,13 @@ long pass_without_restart(const Call& call) {
 
 }  // namespace
 
-// Afterwards the agent may be out of reach, and a migration may not find the process. So it leaves its
-// channels, and has its unread bytes handed back while that can be done. If no agent answers they stay saved,
-// since the guest still sees every call. Rings come back if a later session can begin.
+// Afterwards the agent may be out of reach, and a migration may not find the process. So it has its rings
+// recalled while that can be done. Rings come back if a later session can begin.
 void before_losing_agent() {
-  end_idleness();
-  HandBackPatience patience;
-  bool has_agent = true;
-  const auto leave_slot = [&](Socket& socket) {
-    do_without_slot(socket, patience);
-    if (has_agent && knows_more_than_kernel(socket))
-      has_agent = is_agent_there() && try_hand_back(socket, patience);
-  };
+  Patience patience;
+  const auto leave_slot = [&](Socket& socket) { give_to_kernel(socket, patience); };
   // It may yet copy any of them for its next program.
-  if (in_vfork_child(front::this_thread()))
-    return hand_back_survivors(), for_each_connection_of_child(leave_slot);
+  if (in_vfork_child(front::this_thread())) return for_each_connection_of_child(leave_slot);
   {
     const Locked locked(process_lock);
     hold_off_slots();
@@ -84,8 +67,7 @@ void before_losing_agent() {
   allow_slots();
 }
 
-// The agent borrows sockets through the main thread, and before Linux 6.9 through no other. A reader that
-// seals its own rings sets reset-on-close itself.
+// The agent borrows sockets through the main thread, and before Linux 6.9 through no other.
 void before_main_thread_exits() {
   if (!follows_descriptors()) return;
   {
@@ -103,7 +85,7 @@ long confine(const Call& call) {
   return pass_without_restart(call);
 }
 
-// A hand-back needs two numbers, which a child of the process can free among the first three.
+// A request to the agent needs a number.
 long limit_resource(const Call& call) {
   constexpr rlim_t kFewestDescriptors = 4;
   const long* arg = call.number == SYS_prlimit64 ? call.arg + 1 : call.arg;
@@ -131,7 +113,6 @@ void keep_on_tcp(int descriptor, Reason reason) {
 }
 
 void keep_process_on_tcp(Reason reason) {
-  end_idleness();
   if (process_barrier() == Reason::kSeccomp || process_barrier() == reason) return;
   if (in_vfork_child(front::this_thread())) return keep_vfork_child_on_tcp();
   {
@@ -140,11 +121,11 @@ void keep_process_on_tcp(Reason reason) {
     for (Socket& socket : sockets) {
       if (socket.kind != File::Kind::kSocket || socket.descriptor < 0) continue;
       bar_for_kernel(socket, reason);
-      owe_hand_back(socket);
+      owe_hand_over(socket);
     }
   }
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) give_set_to_kernel(descriptor);
-  pay_hand_backs();
+  pay_hand_overs();
   if (!may_follow_descriptors()) stop_following();
 }
 

@@ -6,11 +6,9 @@
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/opening.hpp"
-#include "guest/process/parcel.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
-#include "guest/process/wrapper.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/marks.hpp"
@@ -53,36 +51,10 @@ bool runs_jdks_helper(const Call& call) {
   return is_same(last_name_in(pointer<char>(call.arg[0])), "jspawnhelper");
 }
 
-// Returns -1 if the socket needs none. Other threads must not reach a wrapper, so the socket's turns are kept
-// until the exec is over.
-int make_wrapper(int descriptor, HandOver& hand_over) {
-  const SocketInUse used(descriptor);
-  Socket* socket = used.get();
-  if (socket == nullptr || !knows_more_than_kernel(*socket)) return -1;
-  const int wrapper = wrap(*socket);
-  if (wrapper < 0) hand_over.insist(*socket);
-  if (wrapper < 0 || in_vfork_child(front::this_thread())) return wrapper;
-  socket->in.turn.take();
-  socket->out.turn.take();
-  return wrapper;
-}
-
-void replace_survivors_from(int first, int replacement) {
-  const bool is_table_true = !in_vfork_child(front::this_thread());
-  const uint64_t cookie = cookie_of(first);
-  for (int copy = first; copy < descriptor_limit(); ++copy) {
-    const bool is_copy = is_table_true ? file_at(copy) == file_at(first) : cookie_of(copy) == cookie;
-    // One that lies over the hard limit cannot be replaced, and the next program must not read it as it is.
-    if (is_copy && sys(SYS_fcntl, copy, F_GETFD) == 0 && sys(SYS_dup3, replacement, copy, 0) < 0)
-      sys(SYS_fcntl, copy, F_SETFD, FD_CLOEXEC);
-  }
-}
-
 // What one exec does with the sockets that survive it.
 class Departure {
  public:
-  // With no call, the next program counts as outside Nearwire.
-  Departure(const Call* call, HandOver& hand_over) : call_(call), hand_over_(hand_over) {}
+  Departure(const Call& call, Patience& patience) : call_(call), patience_(patience) {}
 
   // Returns an error if the exec must fail. No socket has lost anything then.
   long prepare() {
@@ -91,91 +63,58 @@ class Departure {
       if (error_ == 0) part_with(descriptor);
       if (error_ == 0 && is_a(File::Kind::kEpoll, descriptor)) lend(descriptor);
     });
-    if (!in_vfork_child(front::this_thread())) pay_hand_backs();
+    if (!in_vfork_child(front::this_thread())) pay_hand_overs();
     return error_;
-  }
-
-  // All of a socket's descriptors get one wrapper.
-  void put_wrappers_in_place() {
-    if (!needs_wrappers_) return;
-    const RaisedLimit room;
-    for_each_survivor([&](int descriptor) {
-      const int wrapper = is_wrapper(descriptor) ? -1 : make_wrapper(descriptor, hand_over_);
-      if (wrapper < 0) return;
-      replace_survivors_from(descriptor, wrapper);
-      sys(SYS_close, wrapper);
-    });
-  }
-
-  void undo() const {
-    if (!needs_wrappers_) return;
-    const RaisedLimit room;
-    for_each_survivor([](int descriptor) {
-      const int content = is_wrapper(descriptor) ? socket_in(descriptor) : -1;
-      if (content < 0) return;
-      replace_survivors_from(descriptor, content);
-      sys(SYS_close, content);
-      Socket* socket = in_vfork_child(front::this_thread()) ? nullptr : socket_at(descriptor);
-      if (socket == nullptr) return;
-      end_turn(*socket, socket->out.turn);
-      end_turn(*socket, socket->in.turn);
-    });
   }
 
  private:
   // Only an exec that has a survivor pays for this.
   bool may_succeed() {
-    if (call_ != nullptr && !std::exchange(has_looked_, true)) error_ = error_of_missing_program(*call_);
+    if (!std::exchange(has_looked_, true)) error_ = error_of_missing_program(call_);
     return error_ == 0;
   }
 
   // It takes some thirty system calls to find out.
   bool next_program_seems_to_have_guest() {
-    if (!has_guest_) has_guest_ = call_ != nullptr && front::runs_under_guest(*call_);
+    if (!has_guest_) has_guest_ = front::runs_under_guest(call_);
     return *has_guest_;
   }
 
   // A socket that the next program would only close is closed for it, and so does not change hands.
   bool closes_at_exec(int descriptor) {
-    if (!is_jdks_helper_) is_jdks_helper_ = call_ != nullptr && runs_jdks_helper(*call_);
+    if (!is_jdks_helper_) is_jdks_helper_ = runs_jdks_helper(call_);
     return *is_jdks_helper_ && descriptor > 2 && sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC) == 0;
   }
 
   void lend(int descriptor) {
     if (!may_succeed()) return;
     if (in_vfork_child(front::this_thread())) return static_cast<void>(lend_if_set(descriptor));
-    EpollSet* set = nullptr;
-    {
-      const Locked locked(process_lock);
-      if (!is_a(File::Kind::kEpoll, descriptor)) return;
-      set = &as_set(*file_at(descriptor));
-      lend_set(*set, owe_hand_back_for_set);
-    }
-    find_others_unread(*set, {});
+    const Locked locked(process_lock);
+    if (is_a(File::Kind::kEpoll, descriptor)) lend_set(as_set(*file_at(descriptor)), owe_hand_over);
   }
 
+  // No slot is taken during an exec, so this process may come back to rings once it is alone again.
   void part_with(int descriptor) {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed() || closes_at_exec(descriptor))
       return;
-    if (call_ != nullptr && !try_to_end_rings_and_save(*socket)) {
-      error_ = -ENOMEM;
-      return;
+    {
+      const Locked locked(process_lock);
+      pass_barrier_on(*socket);
+      socket->holders.disown(socket->descriptor);
     }
+    hand_over(*socket, patience_);
     const bool has_guest = next_program_seems_to_have_guest();
-    using Heir = HandOver::Heir;
-    needs_wrappers_ |= !hand_over_.make_whole(*socket, has_guest ? Heir::kSeemsGuest : Heir::kOutsider);
     // A program with no guest would wait for this mark if it locked the socket.
     has_guest ? static_cast<void>(set_lasting_mark(descriptor, wire::kInheritedMark))
               : remove_lasting_marks(descriptor, wire::kInheritedMark);
   }
 
-  const Call* call_;
-  HandOver& hand_over_;
+  const Call& call_;
+  Patience& patience_;
   long error_ = 0;
   bool has_looked_ = false;
-  bool needs_wrappers_ = false;
   std::optional<bool> has_guest_;       // once it has been found out
   std::optional<bool> is_jdks_helper_;  // likewise
 };
@@ -187,11 +126,9 @@ bool is_socket(int descriptor) {
 
 // False if no guest has left the socket to this one.
 bool adopt_inherited(int descriptor) {
-  if (!find_mark(descriptor, wire::mark_fields(wire::kInheritedMark, wire::kWrapperMark))) return false;
+  if (!find_mark(descriptor, wire::kInheritedMark)) return false;
   const bool sees_all_calls = front::catch_all_calls();
-  if (is_wrapper(descriptor)) unwrap(descriptor, false);
   Socket* socket = adopt_socket(descriptor);
-  if (find_mark(descriptor, wire::kRetiredMark)) fail_visibly(descriptor);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
   return true;
 }
@@ -205,28 +142,23 @@ void for_each_open(int first, int end, Visit visit) {
   }
 }
 
-// Every program pays for this block, in which few numbers are open as a rule. Returns the highest wrapper
-// beyond it, or -1.
+// Every program pays for this block, in which few numbers are open as a rule.
 template <typename Visit>
-int for_each_open_in_first_block(Visit visit) {
+void for_each_open_in_first_block(Visit visit) {
   uint64_t open[kBlock / 64] = {};
-  int last_wrapper = -1;
   const auto note = [&](long folder, const char* /*name*/, int descriptor) {
     if (descriptor < kBlock && descriptor != folder) open[descriptor / 64] |= uint64_t{1} << descriptor % 64;
-    if (descriptor >= kBlock && cookie_of(descriptor) != 0 && is_wrapper(descriptor))
-      last_wrapper = descriptor;
     return false;
   };
-  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit), -1;
+  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit);
   for (int base = 0; base < kBlock; base += 64) {
     for (uint64_t rest = open[base / 64]; rest != 0; rest &= rest - 1) visit(base + __builtin_ctzll(rest));
   }
-  return last_wrapper;
 }
 
 // What an exec keeps when a handler has to run first, and it then starts again.
 struct Progress {
-  HandOver hand_over;  // with the rest of its patience
+  Patience patience;  // what is left of it
   // Each of these has had its handler run. A timer's would come during every later attempt too.
   uint64_t signals = 0;
 };
@@ -238,7 +170,7 @@ constinit struct {
   std::optional<Progress> progress;
 } restarting;
 
-Progress recall_progress() {
+Progress earlier_progress() {
   if (restarting.thread == 0 || process_barrier() == wire::Reason::kSeccomp) return Progress();
   const Locked locked(process_lock);
   const bool is_own = restarting.thread == sys(SYS_gettid) && rough_now() < restarting.until;
@@ -253,13 +185,11 @@ long attempt_exec(const Call& call, Progress& progress) {
     const Locked locked(process_lock);
     hold_off_slots();
   }
-  Departure departure(&call, progress.hand_over);
+  Departure departure(call, progress.patience);
   long result = departure.prepare();
   if (result == 0) {
     before_exit();
-    departure.put_wrappers_in_place();
     result = execute_with_programs_signals(call, progress.signals);
-    departure.undo();
   }
   const Locked locked(process_lock);
   if (is_own_process) allow_slots();
@@ -271,29 +201,21 @@ long attempt_exec(const Call& call, Progress& progress) {
 // The signals outlast a failure, since one call of the program's may try several ways.
 long execute(const Call& call) {
   before_mask_is_inherited();
-  Progress progress = recall_progress();
+  Progress progress = earlier_progress();
   const long result = attempt_exec(call, progress);
   if (result == kRestart) progress.signals |= front::this_thread().held & ~Evicting::kHeld;
-  if (result != kRestart) progress.hand_over = HandOver();
+  if (result != kRestart) progress.patience.renew();
   if (progress.signals == 0 || process_barrier() == wire::Reason::kSeccomp) return result;
   const Locked locked(process_lock);
   restarting = {sys(SYS_gettid), rough_now() + kSecond, progress};
   return result;
 }
 
-void hand_back_survivors() {
-  HandOver hand_over;
-  Departure departure(nullptr, hand_over);
-  departure.prepare();
-  departure.put_wrappers_in_place();
-}
-
 void adopt_inherited_sockets() {
   int end = 0;
   int highest = -1;
   bool has_any = false;
-  int last_wrapper = -1;
-  for (bool has_found = true; has_found || end <= last_wrapper; end += kBlock) {
+  for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
     const auto examine = [&](int descriptor) {
       highest = descriptor;
@@ -301,7 +223,7 @@ void adopt_inherited_sockets() {
       has_any |= adopt_inherited(descriptor);
       has_found = has_any;
     };
-    if (end == 0) last_wrapper = for_each_open_in_first_block(examine);
+    if (end == 0) for_each_open_in_first_block(examine);
     if (end != 0) for_each_open(end, end + kBlock, examine);
   }
   if (sockets.count() == 0) return;

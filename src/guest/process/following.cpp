@@ -3,9 +3,9 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/late_close.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/reserved_numbers.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -20,7 +20,6 @@ using Kind = File::Kind;
 using wire::Reason;
 
 File parked_file{0, Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
-int parked_count;
 
 template <typename Close>
 void unpark(Socket& socket, Close close) {
@@ -29,27 +28,12 @@ void unpark(Socket& socket, Close close) {
   for (int descriptor = 0; cookie != 0 && descriptor < descriptor_limit(); ++descriptor) {
     if (!is_parked(descriptor) || cookie_of(descriptor) != cookie) continue;
     set_file_at(descriptor, nullptr);
-    --parked_count;
     close(call_of(SYS_close, descriptor));
   }
 }
 
-// The call takes all the process's marks off the socket, those of a turn's holder included. So with saved
-// bytes it needs both turns.
 long close_and_mark_again(Socket& remaining, const Call& call) {
-  const long result = remaining.holders.close_duplicate(call, remaining.descriptor);
-  if (const SavedBytes* saved = remaining.saved.load()) saved->show_to_takers(remaining.descriptor);
-  return result;
-}
-
-// False if a turn's holder stands in the way, who then posts the socket as unsettled.
-template <typename Close>
-bool close_if_free(Socket& remaining, Close close) {
-  std::optional<TurnsIfFree> turns;
-  const bool is_free = remaining.saved.load() != nullptr ? static_cast<bool>(turns.emplace(remaining))
-                                                         : await_fresh_descriptors(remaining, 0);
-  if (is_free) close();
-  return is_free;
+  return remaining.holders.close_duplicate(call, remaining.descriptor);
 }
 
 void set_descriptor(File& file, int descriptor) {
@@ -170,7 +154,7 @@ void follow_duplicate(File& file, int descriptor) {
     if (socket == nullptr) return;
     expect_new_holder(*socket);
     bar_from_rings(*socket, Reason::kDescriptors);
-    return owe_hand_back(file);
+    return owe_hand_over(file);
   }
   if (socket != nullptr) socket->holders.forget_claim();
   ++file.descriptor_count;
@@ -181,17 +165,14 @@ void follow_duplicate(File& file, int descriptor) {
 long close_beside(Socket* remaining, const Call& call) {
   if (remaining == nullptr) return make(call);
   await_fresh_descriptors(*remaining, Deadline::kNever);
-  std::optional<InBothTurns> turns;
-  if (remaining->saved.load() != nullptr) turns.emplace(*remaining);
   return close_and_mark_again(*remaining, call);
 }
 
 void close_or_park(Socket& remaining, int descriptor) {
-  if (close_if_free(remaining, [&] { close_and_mark_again(remaining, call_of(SYS_close, descriptor)); }))
-    return;
+  if (await_fresh_descriptors(remaining, 0))
+    return static_cast<void>(close_and_mark_again(remaining, call_of(SYS_close, descriptor)));
   sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC);
   set_file_at(descriptor, &parked_file);
-  ++parked_count;
   remaining.parked_cookie = cookie_of(descriptor);
 }
 
@@ -199,14 +180,9 @@ bool is_parked(int descriptor) {
   return file_at(descriptor) == &parked_file;
 }
 
-bool has_parked_descriptors() {
-  return parked_count != 0;
-}
-
 void close_parked(Socket& socket) {
-  if (socket.parked_cookie == 0) return;
-  close_if_free(socket,
-                [&] { unpark(socket, [&](const Call& call) { close_and_mark_again(socket, call); }); });
+  if (socket.parked_cookie != 0 && await_fresh_descriptors(socket, 0))
+    unpark(socket, [&](const Call& call) { close_and_mark_again(socket, call); });
 }
 
 void forget_calls_under_way() {

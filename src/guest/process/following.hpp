@@ -26,7 +26,7 @@ void for_each_open_socket(Visit visit) {
 void follow(File& file, File::Kind kind, int descriptor);
 // Null if it cannot be followed.
 Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start);
-// If the table has no room for it, a socket stays on TCP and is owed a hand-back (hand_back.hpp).
+// If the table has no room for it, a socket stays on TCP and is owed a hand-over (pinning.hpp).
 void follow_duplicate(File& file, int descriptor);
 // Makes a call that closes a descriptor. Unless it is null, `remaining` is the socket behind it, which the
 // process will still hold. Waits for any turn whose holder may use that descriptor.
@@ -35,7 +35,6 @@ long close_beside(Socket* remaining, const Call& call);
 // is private, and keeps its number from the next file.
 void close_or_park(Socket& remaining, int descriptor);
 bool is_parked(int descriptor);
-bool has_parked_descriptors();
 // Closes the socket's parked descriptors if it can. Otherwise the socket will be posted as unsettled.
 void close_parked(Socket& socket);
 // In the child of a fork.

@@ -1,7 +1,6 @@
 #include "guest/process/identity.hpp"
 
 #include "guest/process/following.hpp"
-#include "guest/process/wrapper.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -139,7 +138,7 @@ Socket* socket_with_cookie(uint64_t cookie) {
   return find(cookie);
 }
 
-// An exec puts wrappers in place for a moment. A security module may refuse the question.
+// A security module may refuse the question.
 bool was_closed_unseen(Socket& socket, int descriptor) {
   const auto has_other_file = [&] {
     uint64_t cookie = 0;
@@ -149,7 +148,7 @@ bool was_closed_unseen(Socket& socket, int descriptor) {
   };
   if (socket.identity.cookie == 0 || !has_other_file()) return false;
   const Locked locked(process_lock);
-  if (file_at(descriptor) != &socket || !may_follow_descriptors() || is_wrapper(descriptor)) return false;
+  if (file_at(descriptor) != &socket || !may_follow_descriptors()) return false;
   check_identities();
   return has_other_file();
 }

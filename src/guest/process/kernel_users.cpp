@@ -11,7 +11,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -36,18 +36,15 @@ void pin(int descriptor) {
   pin_to_kernel(*used.get(), wire::Reason::kDriver);
 }
 
-bool pin_all() {
+void pin_all() {
   {
     const Locked locked(process_lock);
     if (process_barrier() == wire::Reason::kNone) set_process_barrier(wire::Reason::kDriver);
   }
-  HandBackPatience patience;
-  bool has_pinned_all = true;
+  Patience patience;
   for_each_open_socket([&](Socket& socket) {
-    if (expect_driver(socket))
-      has_pinned_all = has_pinned_all && try_hand_back(socket, patience, Need::kLastResort);
+    if (expect_driver(socket)) hand_over(socket, patience);
   });
-  return has_pinned_all;
 }
 
 bool takes_sockets(int netlink_family) {
@@ -87,21 +84,22 @@ void pin_for_ioctl(const Call& call) {
   if (request == SIOCKCMATTACH) pin(number_at(call.arg[2]));
 }
 
-bool pin_all_for_socket(int domain, int protocol) {
-  return domain != AF_NETLINK || !takes_sockets(protocol) || pin_all();
+void pin_all_for_socket(int domain, int protocol) {
+  if (domain == AF_NETLINK && takes_sockets(protocol)) pin_all();
 }
 
 // The kernel has just read the path, so its memory is good.
-bool pin_all_for_open(const Call& call, int descriptor) {
+void pin_all_for_open(const Call& call, int descriptor) {
   const char* path = pointer<char>(call.arg[call.number == SYS_open || call.number == SYS_creat ? 0 : 1]);
-  return !has_drivers_name(path) || !is_in_sysfs(descriptor) || pin_all();
+  if (has_drivers_name(path) && is_in_sysfs(descriptor)) pin_all();
 }
 
-bool pin_all_for_mount(const Call& call) {
+void pin_all_for_mount(const Call& call) {
   char type[3] = {};
   const long address = call.arg[call.number == SYS_mount ? 2 : 0];
-  return address == 0 || !copy_from_outside(type, pointer<void>(address), sizeof type) ||
-         !is_same({type, sizeof type}, {"9p", sizeof type}) || pin_all();
+  if (address != 0 && copy_from_outside(type, pointer<void>(address), sizeof type) &&
+      is_same({type, sizeof type}, {"9p", sizeof type}))
+    pin_all();
 }
 
 void pin_all_for_file(int descriptor) {

@@ -11,10 +11,10 @@ void pin_for_ioctl(const Call& call);
 void pin_for_bpf(const Call& call);
 
 // Other drivers read a socket's number from text or a netlink message. So a process that has a way to them
-// stays on TCP. False if unread bytes could not be handed back, and then the call must fail.
-bool pin_all_for_socket(int domain, int protocol);
-bool pin_all_for_open(const Call& call, int descriptor);  // which it has just made
-bool pin_all_for_mount(const Call& call);                 // or fsopen
+// stays on TCP.
+void pin_all_for_socket(int domain, int protocol);
+void pin_all_for_open(const Call& call, int descriptor);  // which it has just made
+void pin_all_for_mount(const Call& call);                 // or fsopen
 // For a descriptor that the guest has not seen made.
 void pin_all_for_file(int descriptor);
 

@@ -11,14 +11,12 @@
 #include "guest/process/following.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/socket/guard.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
-#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
-#include "guest/socket/ring_proof.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -39,8 +37,6 @@ void deliver(Socket& socket, uint8_t bits) {
     release_if_call_is_over(socket);
   }
   if (socket.is(State::kClosed)) return;
-  // Before the review, which has the kernel raise the edges that the guest still owes.
-  if (has(SocketNews::kHasEnded)) repeat_end(socket);
   if (has(SocketNews::kTookSlot)) check_registrations(socket);
   if (has(SocketNews::kRingsEnded | SocketNews::kLeftSlot)) BellSet::wake_all_locked();
   if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)
@@ -57,10 +53,26 @@ void leave_channel(Mapping& mapping) {
   if (live_mappings.empty()) listen_for_seals();
 }
 
-void leave_sealed_channels() {
-  live_mappings.for_each([](Mapping& mapping) {
-    if (mapping.sealed()) leave_channel(mapping);
-  });
+// The agent marks a slot that it has sealed alone, and the marks stay for the waits.
+void settle_marked_slots(Mapping& mapping) {
+  for (uint32_t word = 0; word < channel::kReadyWords; ++word) {
+    for (uint64_t marks = mapping.doorbell().ready[word].load(); marks != 0; marks &= marks - 1) {
+      if (Socket* socket = mapping.sockets.at(word * 64 + __builtin_ctzll(marks))) settle(*socket);
+    }
+  }
+}
+
+void act_on_seals() {
+  live_mappings.for_each(
+      [](Mapping& mapping) { mapping.sealed() ? leave_channel(mapping) : settle_marked_slots(mapping); });
+}
+
+void end_rings_that_relatives_await() {
+  for (Socket& socket : sockets) {
+    if (socket.slot.load() != nullptr && socket.holders.has_relatives() &&
+        find_mark(socket.descriptor, wire::kHolderMark))
+      end_rings(socket);
+  }
 }
 
 void read_messages() {
@@ -93,7 +105,7 @@ void act_on(uint32_t notices) {
     // Only an agent that speaks this version leaves notices.
     expect_agent();
   }
-  if (has(Mailbox::kSeals | Mailbox::kHungUp)) leave_sealed_channels();
+  if (has(Mailbox::kSeals | Mailbox::kHungUp)) act_on_seals();
   if (has(Mailbox::kGrowth)) map_ahead_of_growth();
   if (has(Mailbox::kMessages | Mailbox::kHungUp | Mailbox::kAgentGone)) read_messages();
   // After the messages, which may say of the same address that it is far.
@@ -103,9 +115,7 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kHungUp) && begin_session()) {
     for (Socket& socket : sockets) ask_to_widen(socket), ask_again_for_guard(socket);
   }
-  if (has(Mailbox::kBlocked)) resend_to_blocked_peers();
-  if (has(Mailbox::kStalls)) resend_to_silent_peers();
-  review_spell();
+  if (has(Mailbox::kRelativeWaits)) end_rings_that_relatives_await();
   deliver_news();
 }
 
@@ -118,7 +128,6 @@ void deliver_news() {
 
 void act_on_notices() {
   if (in_vfork_child(front::this_thread())) return;  // it would open and close descriptors in the wrong table
-  end_idleness();
   leave_if_abandoned();
   const Locked locked(process_lock);
   act_on(mailbox->notices.exchange(0));
@@ -139,7 +148,6 @@ void give_up_descriptors(int needed) {
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);
-  for (Socket& socket : sockets) close_proof_pipe(socket);
   // The bell has just been used to wake other threads, for unread bytes or because their BellSets now hear
   // nothing else. Closing it would take that back.
   const bool any_unread = may_have_unread_bytes();

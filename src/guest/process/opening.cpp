@@ -17,8 +17,8 @@
 #include "guest/process/unseen_close.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/resetting.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
@@ -79,17 +79,6 @@ Socket* follow_if_known(int descriptor, uint64_t cookie) {
   unfollow(descriptor, false);
   follow_duplicate(*socket, descriptor);
   return socket;
-}
-
-// The first connect after one that gave EINPROGRESS gives 0, unless a hand-back has connected the socket
-// anew.
-long confirm_connection(Socket* socket, long result) {
-  if (socket == nullptr || result == -EALREADY) return result;
-  const bool was_connecting = socket->has(Fact::kIsConnecting);
-  result == -EINPROGRESS ? socket->note(Fact::kIsConnecting) : socket->forget(Fact::kIsConnecting);
-  const bool is_first = result == -EISCONN && was_connecting &&
-                        wire::phase_of(stamp_on(socket->descriptor)) == wire::Phase::kDone;
-  return is_first ? 0 : result;
 }
 
 template <long (*attempt)(const Call&)>
@@ -207,7 +196,7 @@ void make_room_for_one_descriptor() {
 long open_socket(const Call& call) {
   const int domain = static_cast<int>(call.arg[0]);
   const int protocol = static_cast<int>(call.arg[2]);
-  if (!pin_all_for_socket(domain, protocol)) return -ENOBUFS;
+  pin_all_for_socket(domain, protocol);
   const long descriptor = make_descriptors(call, in_programs_turn<make>);
   const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
                    (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
@@ -258,7 +247,7 @@ long connect_socket(const Call& call) {
     return disconnect(call);
   }
   if (const long error = end_connection_before_redial(static_cast<int>(call.arg[0]))) return error;
-  const long result = confirm_connection(socket_at(call.arg[0]), front::block(call));
+  const long result = front::block(call);
   if (result == -ECONNABORTED) return after_direct_error(call, result);
   if (result != 0 && result != -EINPROGRESS) return result;
   if (Socket* socket = socket_at(call.arg[0])) {

@@ -1,17 +1,15 @@
 #include "guest/process/redial.hpp"
 
 #include "guest/process/vfork.hpp"
+#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/resetting.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// A hand-back makes the socket look so for a moment.
-bool has_ended(Socket& socket) {
-  const InTurn turn(socket, socket.out.turn);
-  const Gate gate(socket, socket.descriptor);
+bool has_ended(const Socket& socket) {
   return tcp_state(socket.descriptor) == TcpState::kClosed &&
          (poll_now(socket.descriptor, POLLRDHUP) & POLLRDHUP) != 0;
 }
@@ -19,8 +17,11 @@ bool has_ended(Socket& socket) {
 }  // namespace
 
 long disconnect(const Call& call) {
-  // The wait for another thread's hand-back comes first, and without the lock.
-  if (Socket* socket = socket_at(call.arg[0])) InBothTurns{*socket};
+  // The waits for other holders and threads come first, and without the lock.
+  if (const SocketInUse used(static_cast<int>(call.arg[0])); used.get() != nullptr) {
+    if (!begin_holding(*used.get())) return -ENOBUFS;
+    InBothTurns{*used.get()};
+  }
   const Locked locked(process_lock);
   if (Socket* socket = socket_at(call.arg[0])) forget_connection(*socket);
   return make(call);
@@ -32,8 +33,8 @@ long end_connection_before_redial(int descriptor) {
   const SocketInUse used(descriptor);
   Socket* socket = used.get();
   if (socket == nullptr) return 0;
-  catch_up_on_loss(*socket);
-  if (socket->has(Fact::kCannotRedial)) return -EISCONN;
+  catch_up_on_end(*socket);
+  if (socket->has(Fact::kCannotRedial) || socket->has(Fact::kPeerHasClosed)) return -EISCONN;
   long error = 0;
   if (!socket->has(Fact::kWasReset)) {
     if (!has_ended(*socket)) return 0;

@@ -4,15 +4,12 @@
 #include "guest/link/spin.hpp"
 #include "guest/process/detaching.hpp"
 #include "guest/process/exec.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/notices.hpp"
-#include "guest/process/taking.hpp"
 #include "guest/process/unseen.hpp"
 #include "guest/process/unseen_close.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/signals.hpp"
-#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -38,7 +35,6 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_EAGER=patient")) eager = every_call_waits = waits_are_patient = true;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
-  set_help = {hand_back_or_reset, hand_back_for_set, end_holders_rings_in_set};
   adopt_inherited_sockets();
 }
 

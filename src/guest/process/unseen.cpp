@@ -8,9 +8,8 @@
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/opening.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/rebuilding.hpp"
+#include "guest/socket/resetting.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -25,7 +24,6 @@ std::array<int, 2> descriptors_of(const Call& call) {
 
 void before_unseen_call(const Call& call) {
   if (in_vfork_child(front::this_thread())) return;
-  end_idleness();
   for (const int descriptor : descriptors_of(call)) {
     // The descriptor may have been made unseen too.
     if (file_at(descriptor) == nullptr && cookie_of(descriptor) != 0) adopt_duplicate(descriptor);
@@ -38,7 +36,7 @@ void before_unseen_call(const Call& call) {
 bool would_skip_bytes(const Call& call) {
   return std::ranges::any_of(descriptors_of(call), [](int descriptor) {
     const Socket* socket = socket_at(descriptor);
-    return socket != nullptr && (!is_kernels_alone(*socket) || is_idle_child.load());
+    return socket != nullptr && (!is_kernels_alone(*socket) || socket->holders.is_idle());
   });
 }
 
@@ -48,7 +46,7 @@ void spoil_sockets_of_unseen_child() {
     const uint64_t cookie = sys(SYS_fcntl, descriptor, F_GETFD) == 0 ? cookie_of(descriptor) : 0;
     if (cookie == 0) continue;
     for (const Socket& socket : sockets) {
-      if (socket.identity.cookie == cookie && !is_kernels_alone(socket)) spoil(descriptor);
+      if (socket.identity.cookie == cookie && socket.out.has_run) spoil(descriptor);
     }
   }
 }

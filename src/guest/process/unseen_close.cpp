@@ -2,9 +2,9 @@
 
 #include "guest/process/detaching.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/upkeep.hpp"
@@ -45,7 +45,7 @@ void compare_descriptors(void* /*nothing*/) {
     for (int descriptor = 0; descriptor < count; ++descriptor) adopt(0, nullptr, descriptor);
   }
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) guest::forget_if_closed(descriptor);
-  pay_hand_backs();
+  pay_hand_overs();
 }
 
 }  // namespace
@@ -69,22 +69,6 @@ bool forget_if_closed_lately(Socket& socket, long descriptor) {
                           ? socket.kernel_news.is_set() || is_upkeep_due(socket, ticks_now())
                           : !is_kernels_alone(socket);
   return is_due && forget_if_closed(socket, static_cast<int>(descriptor));
-}
-
-// The search is short, or a server that drops all its clients would pay for each with all the others.
-void follow_unseen_copies(int descriptor) {
-  constexpr int kMostAsked = 1024;
-  const Socket* socket = may_call_unseen ? socket_at(descriptor) : nullptr;
-  if (socket == nullptr || in_vfork_child(front::this_thread())) return;
-  if (const Locked locked(process_lock);
-      socket->descriptor_count != 1 || (socket->saved.load() == nullptr && !has_unread_in_ring(*socket)))
-    return;
-  const uint64_t cookie = cookie_of(descriptor);
-  for (int other = 0, asked = 0; cookie != 0 && asked < kMostAsked; ++other) {
-    if (file_at(other) != nullptr) continue;
-    ++asked;
-    if (cookie_of(other) == cookie) adopt_duplicate(other);
-  }
 }
 
 void follow_unseen_changes(Thread& thread) {

@@ -16,10 +16,6 @@ void forget_if_closed(long descriptor);
 // kernel now and then while it lacks some of the bytes. True if the socket has been forgotten.
 bool forget_if_closed_lately(Socket& socket, long descriptor);
 
-// Before a descriptor is closed or replaced. If a generator's code has copied it, the copy keeps its unread
-// bytes.
-void follow_unseen_copies(int descriptor);
-
 // In the handler of the hook's signal, before the program's next instruction. Compares all of the process's
 // descriptors with the table.
 void follow_unseen_changes(Thread& thread);

@@ -8,16 +8,14 @@
 
 #include "guest/process/closing.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/hand_back.hpp"
 #include "guest/process/identity.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/pinning.hpp"
 #include "guest/process/unseen_close.hpp"
-#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/transfer.hpp"
+#include "guest/socket/resetting.hpp"
 #include "guest/sys/fault_signals.hpp"
-#include "guest/sys/marks.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -28,19 +26,12 @@ namespace {
 void take_over_from_child(Socket& socket, uint8_t tag) {
   const bool has_lock = process_lock.has_tag(tag);
   const bool has_both_turns = socket.in.turn.has_tag(tag) && socket.out.turn.has_tag(tag);
-  socket.options_lock.has_tag(tag) ? socket.options_lock.unlock() : socket.options_lock.wake_one();
-  if (has_lock) {
-    finish_resending();
-    finish_leaving(socket, has_both_turns);
-  } else if (has_both_turns) {
-    SavedBytes::Turn{socket.saved.load(), socket.descriptor};  // which sees a hand-back to its end
-  }
+  if (has_lock) finish_leaving(socket, has_both_turns);
   for (TurnLock* turn : {&socket.out.turn, &socket.in.turn}) {
     if (turn->has_tag(tag)) end_turn(socket, *turn);
   }
   if (!has_lock) process_lock.lock();
   expect_new_holder(socket);
-  end_handing_back(socket);
   post_news(socket, SocketNews::kUnsettled | SocketNews::kLeftSlot | SocketNews::kHasBytes);
 }
 
@@ -118,22 +109,19 @@ void for_each_used(const Call& call, Visit visit) {
 }
 
 // The child makes its calls on the kernel's socket alone. For an epoll set, that goes for every socket that
-// it could watch. False if the kernel still lacks something.
-bool before_use(long descriptor, HandBackPatience& patience) {
+// it could watch.
+void before_use(long descriptor, Patience& patience) {
   if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
-    return try_hand_back(*used.get(), patience, Need::kLastResort);
-  if (!lend_if_set(static_cast<int>(descriptor))) return true;
-  bool is_served = true;
+    return hand_over(*used.get(), patience);
+  if (!lend_if_set(static_cast<int>(descriptor))) return;
   for_each_connection_of_child([&](Socket& socket) {
-    is_served = is_served && (socket.watches == nullptr || try_hand_back(socket, patience));
+    if (socket.watches != nullptr) hand_over(socket, patience);
   });
-  return is_served;
 }
 
 // Once the child has closed a number at or over its hard limit, no SocketInUse can have that again.
-void do_without_parents_number(Socket& socket, rlim_t limit, HandBackPatience& patience) {
-  if (static_cast<rlim_t>(socket.descriptor) >= limit && try_to_end_rings_and_save(socket))
-    try_hand_back(socket, patience, Need::kLastResort);
+void do_without_parents_number(Socket& socket, rlim_t limit, Patience& patience) {
+  if (static_cast<rlim_t>(socket.descriptor) >= limit) hand_over(socket, patience);
 }
 
 // The copy has no word in the table, so from now on the entry must ask whose each call is. If the copy
@@ -144,13 +132,13 @@ void before_copy(const Call& call) {
   if (const SocketInUse copied(from); copied.get() != nullptr) {
     nearwire_wakes_may_be_owed = true;
     lock_and_end_rings(*copied.get(), Cause::kChoice);
-    HandBackPatience patience;
+    Patience patience;
     if (rlimit limit{}; sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limit) == 0)
       do_without_parents_number(*copied.get(), limit.rlim_max, patience);
   }
   if (call.number == SYS_dup || call.number == SYS_fcntl || !is_a(File::Kind::kPrivate, call.arg[1])) return;
-  HandBackPatience patience;
-  for_each_connection_of_child([&](Socket& socket) { do_without_slot(socket, patience); });
+  Patience patience;
+  for_each_connection_of_child([&](Socket& socket) { give_to_kernel(socket, patience); });
 }
 
 bool has_vfork_child() {
@@ -159,25 +147,6 @@ bool has_vfork_child() {
     if (thread->is_taken && thread->in_vfork) return true;
   }
   return false;
-}
-
-// With process_lock, for a socket that the children will not find in the table.
-void warn_children_of_unread(Socket& socket) {
-  end_rings(socket);
-  const SavedBytes* saved = socket.saved.load();
-  const bool has_bytes =
-      saved != nullptr ? saved->unread_now(socket.descriptor) > 0 : has_unread_in_ring(socket);
-  if (!has_bytes && held_error(socket) == 0) return;
-  if (!set_lasting_mark(socket.descriptor, wire::kDiscardMark)) fail_visibly(socket.descriptor);
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older)
-    thread->vfork_loan.may_lack_bytes = true;
-}
-
-// The child gets the descriptors that another thread's close has parked.
-void warn_child_of_parked() {
-  for (Socket& socket : sockets) {
-    if (socket.parked_cookie != 0 && socket.descriptor_count == 0) warn_children_of_unread(socket);
-  }
 }
 
 }  // namespace
@@ -206,10 +175,7 @@ SocketInUse::SocketInUse(int descriptor) {
   {
     const Locked locked(process_lock);
     socket_ = socket_with_cookie(cookie);
-    if (socket_ == nullptr) {
-      if (thread.vfork_loan.may_lack_bytes && find_mark(descriptor, wire::kDiscardMark)) spoil(descriptor);
-      return;
-    }
+    if (socket_ == nullptr) return;
     thread.vfork_loan.file = socket_;
   }
   const int own = socket_->descriptor;
@@ -221,9 +187,10 @@ SocketInUse::SocketInUse(int descriptor) {
     borrowed_number_ = own;
     return;
   }
-  // With no descriptor to spare, the next program must not read past bytes that it cannot get.
+  // With no descriptor to spare, the next program must not write past the ring's bytes.
   const Locked locked(process_lock);
-  is_kernels_alone(*socket_) ? socket_->holders.disown(descriptor) : spoil(descriptor);
+  is_kernels_alone(*socket_) && !socket_->holders.is_idle() ? socket_->holders.disown(descriptor)
+                                                            : spoil(descriptor);
   socket_ = nullptr;
 }
 
@@ -242,7 +209,7 @@ SocketInUse::~SocketInUse() {
 
 void before_childs_hard_limit(rlim_t limit) {
   if (limit >= static_cast<rlim_t>(descriptor_limit())) return;
-  HandBackPatience patience;
+  Patience patience;
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     const SocketInUse used(descriptor);
     if (used.get() != nullptr && used.get()->descriptor != descriptor)
@@ -276,36 +243,28 @@ long dispatch_in_vfork_child(const Call& call) {
     return result;
   }
   const CatchingFaults catching(front::this_thread());
-  HandBackPatience patience;
-  bool is_served = true;
-  for_each_used(call, [&](long descriptor) { is_served = is_served && before_use(descriptor, patience); });
-  if (!is_served) return -ENOBUFS;
+  Patience patience;
+  for_each_used(call, [&](long descriptor) { before_use(descriptor, patience); });
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
-// The last look comes with no break in the lock before the close, since a child may begin at any moment.
-void hand_back_for_vfork_children(int descriptor) {
-  const auto socket_at_stake = [descriptor]() -> Socket* {
-    await_end_of_loans(descriptor);
-    Socket* socket = socket_at(descriptor);
-    if (socket == nullptr || socket->descriptor_count != 1 || !socket->holders.may_be_shared() ||
-        !has_vfork_child())
-      return nullptr;
-    if (socket->holders.has_relatives()) socket->holders.disown(descriptor);
-    return is_kernels_alone(*socket) && socket->error.load() == 0 ? nullptr : socket;
-  };
-  if (socket_at_stake() == nullptr) return;
+void recall_before_close(int descriptor) {
+  await_end_of_loans(descriptor);
+  Socket* socket = socket_at(descriptor);
+  if (socket == nullptr || socket->descriptor_count != 1 || !socket->holders.may_be_shared()) return;
+  // Such a child will find no record of the socket, and so will set no mark.
+  const bool may_have_heir = has_vfork_child();
+  if (may_have_heir && socket->holders.has_relatives()) socket->holders.disown(descriptor);
+  if (!has_unread_in_ring(*socket) &&
+      !(may_have_heir && (socket->holders.is_idle() || socket->error.load() != 0)))
+    return;
   process_lock.unlock();
-  {
-    const SocketInUse closing(descriptor);
-    Socket* socket = closing.get();
-    HandBackPatience patience;
-    if (socket != nullptr && try_to_end_rings_and_save(*socket) &&
-        (buffered_bytes(*socket) > 0 || held_error(*socket) != 0) && is_agent_there())
-      try_hand_back(*socket, patience);
+  if (const SocketInUse closing(descriptor); closing.get() != nullptr) {
+    Patience patience;
+    hand_over(*closing.get(), patience);
   }
   process_lock.lock();
-  if (Socket* socket = socket_at_stake()) warn_children_of_unread(*socket);
+  await_end_of_loans(descriptor);
 }
 
 // It has no limit, since the socket's next number may be another connection's in the child.
@@ -328,8 +287,6 @@ void begin_vfork_loan(Thread& thread) {
   uint8_t tag = VforkLoan::kFirstTag;
   while (tag != 0 && in_use[tag]) ++tag;
   thread.vfork_loan.tag = tag;
-  thread.vfork_loan.may_lack_bytes = false;
-  if (has_parked_descriptors()) warn_child_of_parked();
   thread.vfork_loan.parent.begin_to_show();
 }
 

@@ -3,6 +3,8 @@
 // uses a socket, copies it, or takes it through exec.
 #pragma once
 
+#include <optional>
+
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
@@ -58,10 +60,10 @@ bool lend_if_set(int descriptor);
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 
-// Before the program closes or replaces a descriptor. If it is a socket's last, a child may have a copy, and
-// will find no record of the unread bytes. If no agent hands them back, that copy fails visibly. It begins
-// and ends as `await_end_of_loans` does.
-void hand_back_for_vfork_children(int descriptor);
+// Before the program closes or replaces a descriptor. If it is a socket's last, another holder may read the
+// unread bytes, or else the kernel must reset the connection for them. It begins and ends as
+// `await_end_of_loans` does.
+void recall_before_close(int descriptor);
 
 // Before the program closes or replaces a descriptor. A child that is at work on its socket has no other
 // number for it. With process_lock, which it lets go of while it waits.

@@ -1,7 +1,7 @@
 // When a socket last got ring bytes, for TCP_INFO, and when its peer ended, for the order of events.
 #pragma once
 
-#include "guest/socket/joining.hpp"
+#include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
 
@@ -23,24 +23,24 @@ inline int64_t last_arrival(const Socket& socket, const channel::Ring& incoming)
 // The stamp of an end leaves out so many of the counter's bits. It comes round after about half an hour.
 inline constexpr int kEndStampShift = 10;
 
-// Before a close or a shutdown seals the rings.
+// With a slot, before a FIN that the program means to send, or leaves to another holder.
 inline void stamp_end(const Socket& socket) {
-  if (!socket.is(State::kRing)) return;
-  channel::Tenancy& own = own_tenancy(socket);
+  if (socket.slot.load() == nullptr) return;
+  channel::End& own = own_end(socket);
   own.ended_at.store_release(static_cast<uint32_t>(to_counter(ticks_now()) >> kEndStampShift));
-  own.state.fetch_or(channel::Tenancy::kHasEnded);
+  own.has_ended.store(1);
 }
 
 inline constexpr uint64_t kUnstampedEnd = UINT64_MAX;
 
 // The tick at which the peer did so, rounded up. kUnstampedEnd if it is known to have been killed, or else 0.
-inline uint64_t peers_end(const Socket& socket) {
+inline uint64_t time_of_peers_end(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return socket.peer_ended_at;
   if (!channel::Tail{socket.incoming(*slot).tail.load()}.sealed() || socket.mapping->joins_two_kernels)
     return 0;
-  const channel::Tenancy& peers = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
-  if ((peers.state.load() & channel::Tenancy::kHasEnded) == 0) {
+  const channel::End& peers = peers_end(socket);
+  if (peers.has_ended.load() == 0) {
     const uint32_t header = socket.mapping->shared->header.state.load();
     return (header & channel::Header::died(1 - socket.side)) != 0 ? kUnstampedEnd : 0;
   }

@@ -8,9 +8,7 @@
 #include <algorithm>
 #include <span>
 
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/options.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"
@@ -141,7 +139,7 @@ class Buffers final : public Transfer {
   }
 
  private:
-  bool recall(size_t position, std::span<unsigned char> to) override {
+  bool look_up(size_t position, std::span<unsigned char> to) override {
     if ((flags & MSG_TRUNC) != 0 || position + to.size() > size) return false;
     // Once the peer has the bytes, another thread may rightly free the list of segments.
     for (size_t index = 0; index < segment_count_ && !to.empty(); ++index) {
@@ -212,7 +210,7 @@ class Buffers final : public Transfer {
   size_t report_queue(Socket& socket) {
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
     if (message_.msg_controllen < CMSG_LEN(sizeof(int))) return message_.msg_flags |= MSG_CTRUNC, 0;
-    int queued = static_cast<int>(buffered_bytes(socket) + queued_bytes(socket.descriptor, FIONREAD));
+    int queued = static_cast<int>(unread_bytes(socket));
     // After the end of the stream the kernel says 1, so that the program reads on.
     if (queued == 0 && poll_now(socket.descriptor, POLLRDHUP) != 0) queued = 1;
     const cmsghdr header{CMSG_LEN(sizeof queued), IPPROTO_TCP, TCP_CM_INQ};
@@ -255,21 +253,12 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
   return static_cast<long>(finished);
 }
 
-// Urgent data is outside the byte counts that the two ends compare. False if it cannot be sent now.
-bool bar_if_urgent(Socket& socket, int flags) {
-  if ((flags & MSG_OOB) == 0) return true;
-  {
-    const Locked locked(process_lock);
-    bar_from_rings(socket, wire::Reason::kSocketOption);
-  }
-  return may_send_urgent(socket);
-}
-
 long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse()) return front::block(call);
-  if (!bar_if_urgent(socket, buffers.flags)) return -ENOBUFS;
-  // They bear on the call as a whole, and a socket with a slot makes a write that must wait in pieces.
-  if (buffers.has_control_messages && socket.barrier != wire::Reason::kSocketOption) {
+  // Urgent data is outside the byte counts that the two ends compare. Control messages bear on the call as a
+  // whole, and a socket with a slot makes a write that must wait in pieces.
+  if ((buffers.has_control_messages || (buffers.flags & MSG_OOB) != 0) &&
+      socket.barrier != wire::Reason::kSocketOption) {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSocketOption);
   }
@@ -278,10 +267,7 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
 }
 
 long receive_buffers(Socket& socket, const Call& call, Buffers& buffers) {
-  if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) {
-    return (buffers.flags & MSG_OOB) != 0 && bar_if_urgent_data_waits(socket) ? kHandBackFirst
-                                                                              : front::block(call);
-  }
+  if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) return front::block(call);
   const long result = receive(socket, buffers);
   return result < 0 || buffers.describe(socket) ? result : -EFAULT;
 }

@@ -1,4 +1,4 @@
-// What a socket remembers of the amounts that it moves. See room.hpp, progress.hpp and upkeep.hpp.
+// What a socket remembers of the amounts that it moves. See room.hpp and upkeep.hpp.
 #pragma once
 
 #include <cstdint>
@@ -17,14 +17,6 @@ struct Peak {
 
   uint64_t counted;  // all that had been read at the last upkeep
   uint64_t most;
-};
-
-// Room that a slow reader has added to its receive buffer. See progress.hpp.
-struct LentRoom {
-  uint32_t own_size;  // the buffer's size before, or 0 if none is lent
-  uint32_t kept;      // its size with the room that stays until the reader has caught up
-  uint32_t most;      // the largest that this has made it. Anything larger is the kernel's own tuning
-  bool has_advance;   // it has more than `kept` just now
 };
 
 // See rerouting.hpp.
@@ -50,23 +42,16 @@ struct Flow {
   // Under the receiving turn.
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
-  int64_t unshown;        // bytes that have been read, for which the writer has had no room
-  uint32_t arrived;       // the count of TCP bytes, taken or queued, at the last look
-  uint32_t unused_room;   // of the last that was lent
-  int64_t shown_at;       // when the writer was last shown progress
-  LentRoom lent;
-  // A change that needs the agent: the size now in the upper half, and the one that is wanted in the lower.
-  Atomic<uint64_t> wanted_receive_buffer;
 
   // Under the sending turn.
   Peak sent;
   uint32_t send_buffer;   // its size at the last look, or UINT32_MAX if it is not to be widened
-  uint32_t kept_out;      // the room that the ring lacked when it last spilled, for want of a pool
+  uint32_t most_in_ring;  // the limit that its ring would have with any send buffer
   uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
   Atomic<uint32_t> wanted_buffer;  // the size that the agent has yet to be seen to set, or 0
   int64_t widen_at;                // when the agent may next be asked to
-  Atomic<int64_t> refused_at;      // when the kernel cut its last write short, or 0 if it did not
+  uint64_t recalled_bytes;         // of all that it has written to rings
   int64_t credit;                  // how long it may wait for its reader. See pace.hpp
   uint64_t credited_bytes;         // all that had been written to rings when that was last raised
 

@@ -31,8 +31,7 @@ bool hook_says_yes(int option, long value) {
 
 // False if the socket must not open its rings.
 bool begin_guard(Socket& socket) {
-  const uint64_t childs = socket.holders.spells_token;
-  socket.guard.store(childs != 0 ? childs : __builtin_ia32_rdtsc() | 1);
+  socket.guard.store(__builtin_ia32_rdtsc() | 1);
   const long answer = ask_hook(socket.descriptor, BACKSTOP_GUARD, &socket.guard);
   socket.is_surely_guarded = answer == BACKSTOP_GUARDED;
   if (socket.is_surely_guarded) return true;
@@ -60,7 +59,7 @@ void keep_guard(Socket& socket, Event event, State next) {
   }
   if (socket.guard.load() == 0) return;
   // The holders of a socket share one guard, which those that leave must not take from the others.
-  const bool leaves = event == Event::kClose || (event == Event::kBirth && socket.saved.load() == nullptr);
+  const bool leaves = event == Event::kClose || event == Event::kBirth;
   if (needs_guard(next) && !leaves) return;
   if (!leaves) ask_hook(socket.descriptor, BACKSTOP_RELEASE, &socket.guard);
   socket.guard.store(0);
@@ -102,14 +101,6 @@ bool is_surely_closed_unseen(const Socket& socket) {
       result == 0 ? cookie != socket.identity.cookie && slot != nullptr && is_running(socket.incoming(*slot))
                   : result == -EBADF || result == -ENOTSOCK;
   return is_other && socket.descriptor_count == 1 && file_at(descriptor) == &socket;
-}
-
-void reset_for_unseen_copies(Socket& socket) {
-  static constexpr sockaddr kNobody{AF_UNSPEC, {}};
-  if (!is_lent(socket) && !socket.holders.may_be_shared() &&
-      !socket.holders.may_have_outsider(socket.descriptor) && !socket.has(Fact::kMayBeOnLoan) &&
-      cookie_of(socket.descriptor) == socket.identity.cookie)
-    sys(SYS_connect, socket.descriptor, &kNobody, sizeof kNobody);
 }
 
 bool is_only_reference(int descriptor) {

@@ -25,10 +25,6 @@ void expect_unseen_calls();
 // For a wait. It takes no lock, and is false in any doubt.
 [[gnu::cold]] bool is_surely_closed_unseen(const Socket& socket);
 
-// With process_lock, as the last known descriptor is closed on unread bytes. An unseen copy would keep the
-// kernel from resetting the connection, and would skip them.
-void reset_for_unseen_copies(Socket& socket);
-
 // Whether the hook vouches that nothing else on the machine refers to this descriptor's file.
 bool is_only_reference(int descriptor);
 

@@ -4,9 +4,8 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
-#include "guest/link/relatives.hpp"
-#include "guest/socket/joining.hpp"
-#include "guest/socket/rebuilding.hpp"
+#include "guest/socket/tcp_state.hpp"
+#include "guest/sys/descriptors.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/positions.hpp"
 
@@ -21,6 +20,10 @@ uint32_t slots_held_off;  // by children that are starting, and by execs
 bool has_dialled(int descriptor) {
   const auto queue = look_at_queue(descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
   return queue && wire::counts_own_syn(queue->info, queue->length);
+}
+
+bool set_holders_mark(int descriptor) {
+  return change_lock(descriptor, F_SETLK, F_RDLCK, {wire::kHolderMark.start, 2}) == 0;
 }
 
 }  // namespace
@@ -50,7 +53,7 @@ void Holders::begin(uint64_t cookie, Start start) {
 }
 
 bool Holders::may_be_shared() const {
-  return has_changed_hands_ || alone_at_ != children.load();
+  return has_changed_hands_ || has_relatives_ || alone_at_ != children.load();
 }
 
 Census Holders::census(int descriptor) const {
@@ -59,7 +62,6 @@ Census Holders::census(int descriptor) const {
     look_for_restore();
     found = count_others(descriptor);
   }
-  if (found == Census::kChangedHands && was_ever_rebuilt(descriptor)) return Census::kBeyondProof;
   return found != Census::kBeyondProof && slots_held_off != 0 ? Census::kShared : found;
 }
 
@@ -71,17 +73,10 @@ Census Holders::count_others(int descriptor) const {
     return Census::kBeyondProof;
   if (has_changed_hands_) return Census::kChangedHands;
   if (!has_relatives_) return Census::kAlone;
-  // In this order, because a relative removes the kFamilyMark before it loses its own mark.
-  const MarkedSpell spell;
-  const bool is_shared = find_mark(descriptor, wire::kHolderMark) || !spell.has_lasted();
-  if (!surely_has_lasting_mark(descriptor, wire::kFamilyMark)) return Census::kChangedHands;
+  // In this order, because a relative sets the second before it loses its own mark.
+  const bool is_shared = is_idle_ || find_mark(descriptor, wire::kHolderMark);
+  if (find_mark(descriptor, wire::kHandedOnMark)) return Census::kChangedHands;
   return is_shared ? Census::kShared : Census::kAlone;
-}
-
-void Holders::forget_relatives(int descriptor) {
-  if (!std::exchange(has_relatives_, false)) return;
-  remove_lasting_marks(descriptor, wire::kFamilyMark);
-  remove_process_marks(descriptor, wire::kHolderMark);
 }
 
 // A number that does not fit errs low, so the agent refuses it.
@@ -104,10 +99,10 @@ bool Holders::has_claim_lasted(File& socket) const {
   return has_claim_ && claimed_at_ == children.load() && claimed_ == own_references(socket);
 }
 
-// A taker sets its mark and then looks for this one.
+// A relative or a taker sets its mark and then looks for this one.
 bool Holders::confirm_alone(File& socket) {
   const int descriptor = socket.descriptor;
-  set_lasting_mark(descriptor, wire::kRingsMark);
+  set_lasting_mark(descriptor, wire::kRingsMark, 0, wire::kRingsMark.length);
   const Census found = census(descriptor);
   if (found != Census::kAlone && !(found == Census::kChangedHands && has_claim_lasted(socket))) {
     remove_lasting_marks(descriptor, wire::kRingsMark);
@@ -121,42 +116,48 @@ bool Holders::confirm_alone(File& socket) {
     }
     cookie_ = restored_cookie_;
   }
-  remove_lasting_marks(descriptor, wire::mark_fields(wire::kUnreadMark, wire::kAbandonedMark));
-  if (may_be_shared())
-    remove_lasting_marks(descriptor, wire::mark_fields(wire::kProofMark, wire::kDiscardMark));
-  forget_relatives(descriptor);
   was_shared_ = was_ever_shared();
   alone_at_ = children.load();
+  if (found != Census::kChangedHands) return true;
+  // The kernel has counted no other holder, idle or not.
+  remove_lasting_marks(descriptor, wire::kHandedOnMark);
+  remove_process_marks(descriptor, wire::kHolderMark);
+  has_relatives_ = false;
   if (std::exchange(has_changed_hands_, false)) dials_ = dials_ || has_dialled(descriptor);
   return true;
 }
 
 void Holders::unmark(int descriptor) {
-  remove_lasting_marks(descriptor, wire::kRingsMark);
-  if (has_relatives_ && census(descriptor) == Census::kAlone) forget_relatives(descriptor);
+  if (!has_relatives_ || is_idle_ || is_noted(descriptor)) return;
+  is_idle_ = true;
+  remove_process_marks(descriptor, wire::kHolderMark);
 }
 
 void Holders::disown(int descriptor) {
-  has_changed_hands_ = true;
   forget_claim();
-  forget_relatives(descriptor);
+  if (!std::exchange(has_changed_hands_, true) && has_relatives_)
+    set_lasting_mark(descriptor, wire::kHandedOnMark);
 }
 
-void Holders::before_fork(int descriptor) {
-  if (has_changed_hands_ || std::exchange(has_relatives_, true)) return;
-  if (!set_process_mark(descriptor, wire::kHolderMark) || !set_lasting_mark(descriptor, wire::kFamilyMark))
-    disown(descriptor);
+bool Holders::before_fork(int descriptor) {
+  if (has_changed_hands_ || has_relatives_) return true;
+  has_relatives_ = set_holders_mark(descriptor);
+  if (!has_relatives_) disown(descriptor);
+  return has_relatives_;
 }
 
-void Holders::after_birth(int descriptor) {
-  if (has_relatives_ && !set_process_mark(descriptor, wire::kHolderMark)) begin_unmarked();
+void Holders::after_birth(bool parent_has_slot) {
+  if (has_relatives_ || parent_has_slot) is_idle_ = true;
 }
 
+// The close takes the process's mark, and a relative could take a slot before that is back. So for that
+// moment the socket counts as handed on.
 long Holders::close_duplicate(const Call& call, int remaining) {
-  if (!has_relatives_) return make(call);
-  begin_unmarked();
+  if (!has_relatives_ || is_idle_) return make(call);
+  const auto own = static_cast<int64_t>(sys(SYS_getpid));
+  set_lasting_mark(remaining, wire::kHandedOnMark, 2 * own);
   const long result = make(call);
-  if (set_process_mark(remaining, wire::kHolderMark)) end_unmarked();
+  if (set_holders_mark(remaining)) remove_lasting_marks(remaining, {wire::kHandedOnMark.start + 2 * own, 1});
   return result;
 }
 

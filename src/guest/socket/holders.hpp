@@ -1,11 +1,9 @@
-// Whether other processes hold a socket. It takes a slot only while none does, and leaves its slot before it
-// gains a holder. tests/model/holders.pml is a model of this.
+// Whether other processes use a socket. It takes a slot only while none does, and leaves its slot before
+// another begins to (changing_hands.hpp). tests/model/holders.pml is a model of this.
 //
-// A forked child that has made no call does not count (idle_child.hpp).
-//
-// Forked relatives know of each other. Each has a kHolderMark on the socket (protocol/wire/marks.hpp), which
-// the kernel removes when that process closes the socket or dies. The socket has a kFamilyMark from its first
-// fork until it changes hands. So a mark that is lost or refused counts as a change of hands.
+// Forked relatives know of each other. Each that uses the socket has a kHolderMark on it
+// (protocol/wire/marks.hpp), which the kernel removes when that process closes the socket or dies. A child is
+// "idle" until its first use of the socket, and until then it has no mark and does not count.
 //
 // A socket that has gone through exec or been passed has "changed hands". No guest can tell who holds it
 // then, since a descriptor may lie in any namespace or any Unix socket's queue. So its offer states how many
@@ -24,7 +22,7 @@ enum class Census {
   kAlone,         // no other process holds the socket
   kShared,        // a relative does, or may
   kChangedHands,  // only the kernel's count can tell
-  kBeyondProof,   // for good: it has been taken, rebuilt or restored, or its last holder has barred it
+  kBeyondProof,   // for good: it has been taken or restored, or its last holder has barred it
 };
 
 // SO_COOKIE, or 0 if the descriptor is no socket.
@@ -55,8 +53,11 @@ class Holders {
   // no system call, and needs no lock.
   [[nodiscard]] bool may_be_shared() const;
   [[nodiscard]] bool was_ever_shared() const { return was_shared_ || may_be_shared(); }
-  // Whether it depends on what the relatives' page says (link/relatives.hpp).
+  // Whether a forked relative may hold it, idle or not.
   [[nodiscard]] bool has_relatives() const { return has_relatives_; }
+  // Whether this process must set its mark before it uses the socket. Needs no lock.
+  [[nodiscard]] bool is_idle() const { return is_idle_; }
+  void end_idleness() { is_idle_ = false; }
 
   // As far as this process knows without a census. Needs no lock.
   [[nodiscard]] bool has_changed_hands() const { return has_changed_hands_; }
@@ -68,7 +69,7 @@ class Holders {
   // For an offer that follows this census. Returns what the agent is to confirm.
   wire::References claim(File& socket, Census census);
   // When the offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
-  // forgets all that was shared, and the socket may take the slot.
+  // the socket has a kRingsMark, and may take the slot.
   bool confirm_alone(File& socket);
 
   // When the process gains a descriptor or a registration. For the latter the socket's watches_lock will do.
@@ -80,25 +81,22 @@ class Holders {
   void note_restore(uint64_t cookie) { restored_cookie_ = cookie; }
   [[nodiscard]] bool is_restored() const { return restored_cookie_ != 0; }
 
-  // When the kernel's socket has all its bytes again. CRIU refuses to dump a process with locks.
+  // Before the process lets go of its host, since CRIU refuses to dump one with locks. It is idle again.
   void unmark(int descriptor);
 
   // Before the socket changes hands.
   void disown(int descriptor);
-  // In the parent before a fork, and in the child after it. Listeners need neither.
-  void before_fork(int descriptor);
-  void after_birth(int descriptor);
+  // In the parent before a fork, and in the child after it. Listeners need neither. The first is false if
+  // marks are refused, and the socket has then changed hands.
+  bool before_fork(int descriptor);
+  void after_birth(bool parent_has_slot);
   // Makes a call that closes one of the socket's descriptors, while `remaining` stays open.
   long close_duplicate(const Call& call, int remaining);
-
-  // Not 0 while it is shown to a child (idle_child.hpp). Both then give the backstop this as its guard.
-  uint64_t spells_token;
 
  private:
   [[nodiscard]] Census count_others(int descriptor) const;
   [[nodiscard]] wire::References own_references(const File& socket) const;
   [[nodiscard]] bool has_claim_lasted(File& socket) const;
-  void forget_relatives(int descriptor);
 
   uint64_t cookie_;
   uint64_t restored_cookie_;
@@ -110,7 +108,8 @@ class Holders {
   bool dials_;
   bool has_changed_hands_;
   bool was_shared_;     // before `alone_at_`
-  bool has_relatives_;  // or may have. This process then has a kHolderMark on it
+  bool has_relatives_;  // or may have. Unless it is idle, this process then has a kHolderMark on it
+  bool is_idle_;
 };
 
 // The rest need process_lock.

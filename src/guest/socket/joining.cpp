@@ -5,10 +5,10 @@
 #include <sys/ioctl.h>
 #include <sys/time.h>
 
-#include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/socket/run.hpp"
+#include "guest/sys/marks.hpp"
 #include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -30,15 +30,13 @@ bool may_have_direct_call(const Socket& socket, Use use) {
 }
 
 void learn_taken(Socket& socket) {
-  // A direct write may be asleep in the kernel, which counts as one of `sleeping_writes` would.
   if (may_have_direct_call(socket, Use::kAny)) return;
-  const Locked locked(socket.options_lock);
-  // Otherwise FIONREAD stops at an urgent mark, and the count would be too high.
-  const bool stops_at_mark = socket.programs_options.urgent_in_line == 0;
-  if (stops_at_mark) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
+  // Without this option FIONREAD stops at an urgent mark, and the count would be too high.
+  int is_in_line = 0;
+  get_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, is_in_line);
+  if (is_in_line == 0) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
   const auto queue = look_at_queue(socket.descriptor, FIONREAD, &tcp_info::tcpi_bytes_received);
-  if (stops_at_mark)
-    set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
+  if (is_in_line == 0) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 0);
   struct stat inode {};
   if (!queue || sys(SYS_fstat, socket.descriptor, &inode) != 0) return;
   socket.in.tcp.learn(wire::bytes_taken(queue->info, queue->length, inode));
@@ -91,36 +89,15 @@ void load_blocking(Socket& socket) {
 
 }  // namespace
 
-TcpState tcp_state(int descriptor) {
-  uint8_t state = 0;  // the first field of tcp_info
-  get_option(descriptor, IPPROTO_TCP, TCP_INFO, state);
-  return static_cast<TcpState>(state);
-}
-
 void forget_earlier_failure(Socket& socket) {
   if (socket.has(Fact::kHasFailed) && tcp_state(socket.descriptor) < TcpState::kFinWait1)
     socket.forget(Fact::kHasFailed);
 }
 
-std::optional<KernelQueue> look_at_queue(int descriptor, unsigned long request, __u64 tcp_info::*counter) {
-  KernelQueue queue{};
-  if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info)) return std::nullopt;
-  for (int tries = 0; tries < 4; ++tries) {
-    const uint64_t before = queue.info.*counter;
-    queue.length = queued_bytes(descriptor, request);
-    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info) ||
-        static_cast<TcpState>(queue.info.tcpi_state) != TcpState::kEstablished)
-      break;
-    if (queue.info.*counter == before) return queue;
-  }
-  return std::nullopt;
-}
-
 void open_incoming(Socket& socket) {
   TcpCount& tcp = socket.in.tcp;
   const channel::Tail tail{socket.incoming(*socket.slot.load()).tail.load()};
-  if (!socket.is(State::kRing) || tail.sealed() || tcp.calls != 0 || socket.sleeping_writes.load() != 0)
-    return;
+  if (!socket.is(State::kRing) || tail.sealed() || tcp.calls != 0 || !pass_recalled(socket)) return;
   if (socket.kernel_waiters.load() != 0) return post_news(socket, SocketNews::kTookSlot);
   if (!tcp.known) learn_taken(socket);
   if (!tcp.known || tail.open()) return;
@@ -147,6 +124,13 @@ void load_read_options(Socket& socket) {
 void load_write_options(Socket& socket) {
   load_blocking(socket);
   load_send_timeout(socket);
+}
+
+void load_linger(Socket& socket) {
+  linger& programs = socket.options.on_close;
+  get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs);
+  if (socket.slot.load() != nullptr)
+    own_end(socket).always_resets.store(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
 }
 
 void seal_at_once(Socket& socket, channel::Slot& slot) {
@@ -186,16 +170,16 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.out.tcp.forget();
   socket.kernel_news = {};
   forget_earlier_failure(socket);
-  forget_doubt(socket);  // the peer offers only once it has read its last ring
   load_read_options(socket);
   load_send_timeout(socket);
   load_ring_limit(socket);
-  socket.programs_options.load(socket.descriptor);
-  own_tenancy(socket).descriptor.store(socket.descriptor);
-  own_tenancy(socket).state.fetch_or(channel::Tenancy::kAttached |
-                                     (socket.holders.dials() ? channel::Tenancy::kHasDialled : 0));
+  channel::End& own = own_end(socket);
+  own.descriptor.store(socket.descriptor);
+  own.has_dialled.store(socket.holders.dials() ? 1 : 0);
+  own.hold.store(channel::Hold::kAttached);
   mapping.sockets.set(slot_index, &socket);
   socket.slot.store(&slot);
+  load_linger(socket);
   advance(socket, Event::kTakeSlot);
   socket.slots_taken_before = slots_taken.fetch_add(1) + 1;
   post_news(socket, SocketNews::kTookSlot);

@@ -1,7 +1,10 @@
 #include "guest/socket/locks.hpp"
 
+#include <fcntl.h>
+
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/front.hpp"
+#include "protocol/wire/marks.hpp"
 
 namespace nearwire::guest {
 namespace {

@@ -15,9 +15,6 @@ Socket* collected;
 // The child of a vfork may be killed between the two steps of `list`, so it leaves them to `take_news`.
 Atomic<bool> has_unlisted;
 
-Atomic<uint32_t> moves;
-Atomic<uint32_t> delivered_moves;  // those of which the watches have heard
-
 void list(Socket& socket, uint8_t bits) {
   if ((socket.news.fetch_or(bits | kListed) & kListed) != 0) return;
   socket.next_with_news = posted.load();
@@ -37,25 +34,6 @@ void post_news(Socket& socket, uint8_t bits) {
   post_notice(wire::Mailbox::kSocketNews);
 }
 
-void count_move() {
-  moves.fetch_add(1);
-}
-
-Moves::Moves() : seen_(delivered_moves.load()) {}
-
-// Other sockets' bytes may go on moving for seconds. But each byte moves only twice, so one of any three
-// looks finds it. A wait gives up on finding more after three, and on finding any after three empty ones.
-bool Moves::may_have_hidden_bytes(bool has_found_some) const {
-  return moves.load() != seen_ && looks_ < (has_found_some ? 3 : 5);
-}
-
-// Another thread may have taken the notice, and have yet to act on it. The handler waits for that thread.
-void Moves::catch_up() {
-  ++looks_;
-  seen_ = moves.load();
-  notice_handler();
-}
-
 SocketNews take_news() {
   if (has_unlisted.load() && has_unlisted.exchange(false)) {
     for (Socket& socket : sockets) {
@@ -64,10 +42,7 @@ SocketNews take_news() {
   }
   if (collected == nullptr && posted.load() != nullptr) collected = posted.exchange(nullptr);
   Socket* socket = collected;
-  if (socket == nullptr) {
-    delivered_moves.store(moves.load());
-    return {};
-  }
+  if (socket == nullptr) return {};
   collected = socket->next_with_news;
   return {socket, static_cast<uint8_t>(socket->news.exchange(0) & ~kListed)};
 }

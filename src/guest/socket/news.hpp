@@ -13,14 +13,12 @@ struct SocketNews {
   static constexpr uint8_t kTookSlot = 1;
   // Both rings are sealed, so no bell will ring for it again. Bytes may be unread.
   static constexpr uint8_t kRingsEnded = 2;
-  // It has left its slot, or its saved bytes are gone.
+  // It has left its slot, or has learnt that no relative has one.
   static constexpr uint8_t kLeftSlot = 4;
   // Its unread bytes are to be reported again, as if they had just arrived.
   static constexpr uint8_t kHasBytes = 8;
   // A transition may be due. Call `settle` first.
   static constexpr uint8_t kUnsettled = 16;
-  // A hand-back has hidden its end of file or its error, which is to be reported as if it had just come.
-  static constexpr uint8_t kHasEnded = 32;
 
   Socket* socket;  // null if there is no more news. It may have been closed since, or even be a new one
   uint8_t bits;
@@ -28,24 +26,6 @@ struct SocketNews {
 
 // Needs no lock.
 void post_news(Socket& socket, uint8_t bits);
-
-// Unread bytes move from a ring to saved bytes, and from there to the kernel. A wait that looks meanwhile may
-// find them in neither place. This comes before they leave the old one, and needs no lock.
-void count_move();
-
-// For a wait that will not sleep, and so would never be woken for such bytes. It is made before the wait
-// looks.
-class Moves {
- public:
-  Moves();
-  // After a look. If so, the wait calls `catch_up`, with no lock held, and looks again.
-  [[nodiscard]] bool may_have_hidden_bytes(bool has_found_some) const;
-  void catch_up();
-
- private:
-  uint32_t seen_;
-  uint32_t looks_ = 1;
-};
 
 // With process_lock. The caller delivers all the news, and takes until there is none.
 SocketNews take_news();

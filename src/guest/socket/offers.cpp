@@ -9,16 +9,15 @@
 #include <span>
 
 #include "guest/link/session.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
 #include "guest/socket/payoff.hpp"
-#include "guest/socket/progress.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
@@ -262,7 +261,7 @@ void offer(Socket& socket) {
   if (is_rerouted(socket)) return bar_from_rings(socket, Reason::kRerouted);
   const Census census = socket.holders.census(socket.descriptor);
   if (census == Census::kBeyondProof) return bar_from_rings(socket, Reason::kShared);
-  if (census == Census::kShared && !may_resume(socket)) return back_off(socket, Reason::kForked);
+  if (census == Census::kShared) return back_off(socket, Reason::kForked);
   if (!read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
       !get_option(socket.descriptor, SOL_SOCKET, SO_COOKIE, message.cookie)) {
     return;
@@ -274,7 +273,7 @@ void offer(Socket& socket) {
   message.references = socket.holders.claim(socket, census);
   message.gap = gap_of(socket);
   message.siblings = std::clamp(prospects_of(socket.offering.service).connections() - 1, 0, UINT8_MAX);
-  message.lane = lane_to_offer(socket, census);
+  message.lane = socket.offering.lane;
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
   if (socket.offering.cookie == 0 && socket.offering.cost == 0) open_account(socket);
@@ -362,9 +361,9 @@ bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   socket.options.reports_queue = reports_queue(socket.descriptor);
   socket.flow.reading_lead.note_restore(message.restore);
   socket.flow.writing_lead.note_restore(message.restore);
-  if (!wants_slot(socket) || !confirm_slot(socket, mapping, message.slot) ||
-      !take_slot(socket, mapping, message.slot))
-    return false;
+  if (!wants_slot(socket) || !socket.holders.confirm_alone(socket)) return false;
+  if (!take_slot(socket, mapping, message.slot))
+    return remove_lasting_marks(socket.descriptor, wire::kRingsMark), false;
   socket.offering.tcp_bytes = socket.offering.retry_at = socket.offering.refusals = 0;
   prospects_of(socket.offering.service).note_slot();
   ask_for_probe_if_quiet(socket, message.settled_ms);
@@ -414,7 +413,7 @@ void allow_direct_calls(Socket& socket) {
             : offering.is_too_quiet         ? while_quiet
                                             : kBetweenLooks / 2;
   }
-  if ((eager && !offering.was_awaited) || has_lent_room(socket)) calls = 0;
+  if (eager && !offering.was_awaited) calls = 0;
   offering.direct_calls = calls;
   socket.direct_calls_left = static_cast<int32_t>(calls);
 }
@@ -481,8 +480,7 @@ void accept_slot(const wire::Attach& message) {
     if (tenant == nullptr && socket != nullptr && tries_slot(*socket, *mapping, message))
       return reunion.prompt_others(*socket);
     for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);
-    if (!is_kept_for_child(*mapping, message.slot))
-      mapping->shared->tenancy(message.slot, message.side).state.fetch_or(channel::Tenancy::kLeft);
+    mapping->shared->end(message.slot, message.side).hold.store(channel::Hold::kLeft);
   }
   if (socket != nullptr) advance(*socket, Event::kOfferEnds);
 }

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/tcp.h>
+#include <linux/tls.h>
 #include <netinet/in.h>
 
 #include <algorithm>
 
+#include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::guest {
@@ -117,7 +119,8 @@ constexpr uint8_t kHarmlessOfIpv6[] = {IPV6_V6ONLY,
                                        IPV6_FREEBIND};
 
 constexpr uint8_t kLoadedOfSockets[] = {SO_RCVTIMEO_OLD, SO_RCVTIMEO_NEW, SO_SNDTIMEO_OLD, SO_SNDTIMEO_NEW,
-                                        SO_SNDBUF,       SO_SNDBUFFORCE,  SO_BUF_LOCK,     SO_KEEPALIVE};
+                                        SO_SNDBUF,       SO_SNDBUFFORCE,  SO_BUF_LOCK,     SO_KEEPALIVE,
+                                        SO_LINGER,       SO_OOBINLINE};
 constexpr uint8_t kLoadedOfTcp[] = {TCP_NOTSENT_LOWAT, TCP_INQ, TCP_KEEPIDLE, TCP_USER_TIMEOUT};
 
 // Options at the socket's level that are harmless while their value is in a range. SO_RCVLOWAT reads 0, and
@@ -140,10 +143,7 @@ bool is_in(const uint8_t (&names)[kCount], int name) {
 }
 
 OptionKind kind_at_socket_level(int name, const void* value) {
-  if (name == SO_LINGER || name == SO_OOBINLINE) return OptionKind::kHeld;
   if (is_in(kLoadedOfSockets, name)) return OptionKind::kLoaded;
-  // A filter would see the bytes that a hand-back puts in the queue.
-  if (name == SO_ATTACH_FILTER || name == SO_ATTACH_BPF) return OptionKind::kRewires;
   const bool is_harmless =
       is_in(kHarmlessOfSockets, name) || std::ranges::any_of(kConditional, [&](const Conditional& option) {
         int number = 0;
@@ -152,10 +152,28 @@ OptionKind kind_at_socket_level(int name, const void* value) {
   return is_harmless ? OptionKind::kHarmless : OptionKind::kKernelOnly;
 }
 
-OptionKind kind_at_tcp_level(int name) {
+// Some releases of OpenSSL attach kernel TLS to every socket, and seldom give it keys. Until then it changes
+// no byte.
+constexpr std::string_view kTls{"tls", 4};
+
+bool names_tls(const Call& call) {
+  char name[kTls.size()] = {};
+  const size_t size = std::clamp<int>(static_cast<int>(call.arg[4]), 0, sizeof name);
+  return copy(name, pointer<void>(call.arg[3]), size) && is_same({name, sizeof name}, kTls);
+}
+
+bool has_upper_layer_at_work(int descriptor) {
+  char name[16] = {};
+  get_option(descriptor, IPPROTO_TCP, TCP_ULP, name);
+  if (!is_same({name, kTls.size()}, kTls)) return name[0] != 0;
+  tls_crypto_info keys{};
+  return get_option(descriptor, SOL_TLS, TLS_TX, keys) || get_option(descriptor, SOL_TLS, TLS_RX, keys);
+}
+
+OptionKind kind_at_tcp_level(int name, const Call& call) {
   if (is_in(kLoadedOfTcp, name)) return OptionKind::kLoaded;
-  if (name == TCP_ULP || name == TCP_REPAIR) return OptionKind::kRewires;
-  return is_in(kHarmlessOfTcp, name) ? OptionKind::kHarmless : OptionKind::kKernelOnly;
+  const bool is_harmless = is_in(kHarmlessOfTcp, name) || (name == TCP_ULP && names_tls(call));
+  return is_harmless ? OptionKind::kHarmless : OptionKind::kKernelOnly;
 }
 
 }  // namespace
@@ -164,16 +182,14 @@ OptionKind kind_of_option(const Call& call) {
   const int level = static_cast<int>(call.arg[1]);
   const int name = static_cast<int>(call.arg[2]);
   if (level == SOL_SOCKET) return kind_at_socket_level(name, pointer<void>(call.arg[3]));
-  if (level == IPPROTO_TCP) return kind_at_tcp_level(name);
+  if (level == IPPROTO_TCP) return kind_at_tcp_level(name, call);
   const bool is_harmless = (level == IPPROTO_IP && is_in(kHarmlessOfIp, name)) ||
                            (level == IPPROTO_IPV6 && is_in(kHarmlessOfIpv6, name));
   return is_harmless ? OptionKind::kHarmless : OptionKind::kKernelOnly;
 }
 
 bool needs_kernel(int descriptor) {
-  char upper_layer[16] = {};
-  get_option(descriptor, IPPROTO_TCP, TCP_ULP, upper_layer);
-  return upper_layer[0] != 0 || (sys(SYS_fcntl, descriptor, F_GETFL) & O_ASYNC) != 0 ||
+  return has_upper_layer_at_work(descriptor) || (sys(SYS_fcntl, descriptor, F_GETFL) & O_ASYNC) != 0 ||
          std::ranges::any_of(kConditional, [&](const Conditional& option) {
            int value = 0;
            return get_option(descriptor, SOL_SOCKET, option.name, value) && !option.allows(value);

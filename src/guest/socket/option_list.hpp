@@ -8,9 +8,7 @@ namespace nearwire::guest {
 enum class OptionKind {
   kHarmless,    // it makes no difference to ring bytes, or none that a program can depend on
   kLoaded,      // rings honour it, from a copy that the socket keeps
-  kHeld,        // the guest and the agent change it while bytes are unread (held_options.hpp)
   kKernelOnly,  // once it has been set, the socket stays on TCP
-  kRewires,     // the same, and the kernel must have every unread byte before it is set
 };
 
 // For a call of setsockopt.

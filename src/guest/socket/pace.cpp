@@ -24,8 +24,6 @@ constexpr int64_t kLongestSleep = 4 * kMillisecond;
 // starve. So it spills once its turn has lasted so many of StreamAccount's epochs.
 constexpr uint8_t kLongestTurn = 12;
 
-constexpr uint32_t kAwaitsRoom = channel::Tenancy::kAwaitsRoom;
-
 // False if such sleeps are barred for now, because readers have not been ending them.
 bool sleep_for_room(Socket& socket, Thread& thread, int64_t now) {
   Backoff& backoff = thread.waits.sleeps_for_room;
@@ -33,10 +31,10 @@ bool sleep_for_room(Socket& socket, Thread& thread, int64_t now) {
   Atomic<uint32_t>& consumed = socket.out.ring.ring().consumed;
   const uint32_t seen = consumed.load();
   if (socket.out.ring.unread() < 2 * kBulkBytes) return false;
-  Atomic<uint32_t>& own = socket.mapping->shared->tenancy(socket.slot_index, socket.side).state;
-  own.fetch_or(kAwaitsRoom);
+  Atomic<uint8_t>& awaits_room = own_end(socket).awaits_room;
+  awaits_room.store(1);
   const long result = sys(SYS_futex, &consumed, FUTEX_WAIT, seen, TimeLimit(kLongestSleep).argument());
-  own.fetch_and(~kAwaitsRoom);
+  awaits_room.store(0);
   backoff.record(result != -ETIMEDOUT, rough_now());
   return true;
 }
@@ -76,9 +74,9 @@ void note_bulk(Socket& socket, size_t count, Thread& thread) {
 }
 
 void note_bulk_read(Socket& socket, size_t count, Thread& thread) {
-  Atomic<uint32_t>& writer = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side).state;
-  if (socket.in.ring.unread() <= kRingBytes / 4 && (writer.load() & kAwaitsRoom) != 0) {
-    writer.fetch_and(~kAwaitsRoom);
+  Atomic<uint8_t>& awaits_room = peers_end(socket).awaits_room;
+  if (socket.in.ring.unread() <= kRingBytes / 4 && awaits_room.load() != 0) {
+    awaits_room.store(0);
     sys(SYS_futex, &socket.in.ring.ring().consumed, FUTEX_WAKE, 1);
   }
   note_bulk(socket, count, thread);

@@ -5,7 +5,8 @@
 #include <sys/uio.h>
 
 #include "guest/link/session.hpp"
-#include "guest/socket/joining.hpp"
+#include "guest/socket/socket.hpp"
+#include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/unread_reset.hpp"
 
@@ -14,7 +15,7 @@ namespace {
 
 // A process that takes the socket with pidfd_getfd learns of a held error from its mark.
 bool may_have_told_taker(const Socket& socket) {
-  return (socket.has(Fact::kWasReset) || socket.has(Fact::kHasFailed)) &&
+  return (socket.has(Fact::kWasReset) || socket.has(Fact::kHasFailed) || socket.out.ring_bytes != 0) &&
          process_barrier() != wire::Reason::kSeccomp;
 }
 
@@ -22,7 +23,7 @@ bool may_have_told_taker(const Socket& socket) {
 bool is_first_to_tell(const Socket& socket) {
   if (!socket.holders.may_be_shared()) {
     if (!may_have_told_taker(socket)) return true;
-    remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kTakenMark, wire::kLossMark));
+    remove_lasting_marks(socket.descriptor, wire::kTakenMark);
     if (!find_mark(socket.descriptor, wire::kOutsideMark)) return true;
   }
   await_exclusive_mark(socket.descriptor, wire::kTellingMark);
@@ -36,6 +37,14 @@ int taken_error(const Socket& socket) {
   const auto mark =
       socket.holders.may_be_shared() ? find_mark(socket.descriptor, wire::kTakenMark) : std::nullopt;
   return mark && mark->length == 1 ? static_cast<int>(mark->number) : 0;
+}
+
+// recvmmsg stores the error of a later message in the socket, and no other call stores one without emptying
+// the queue. It cannot be made to fail with ECONNRESET.
+void store_stand_in(int descriptor) {
+  mmsghdr messages[2] = {};
+  messages[1].msg_hdr.msg_iovlen = UIO_MAXIOV + 1;
+  sys(SYS_recvmmsg, descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
 }
 
 }  // namespace
@@ -88,26 +97,18 @@ void hold_taken_error(Socket& socket, int error) {
   hold_error(socket, error);
 }
 
-// recvmmsg stores the error of a later message in the socket, and no other call stores one without emptying
-// the queue. It cannot be made to fail with ECONNRESET.
 void leave_stand_in_error(const Socket& socket) {
-  if (process_barrier() == wire::Reason::kSeccomp || taken_error(socket) == 0 ||
-      !socket.holders.may_have_outsider(socket.descriptor))
-    return;
-  mmsghdr messages[2] = {};
-  messages[1].msg_hdr.msg_iovlen = UIO_MAXIOV + 1;
-  sys(SYS_recvmmsg, socket.descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
+  if (process_barrier() != wire::Reason::kSeccomp && taken_error(socket) != 0 &&
+      socket.holders.may_have_outsider(socket.descriptor))
+    store_stand_in(socket.descriptor);
 }
 
-// One is there already if the socket had changed hands before the reset.
-bool leave_stand_in_beside_readers(const Socket& socket) {
-  const auto has_stand_in = [&] { return (poll_now(socket.descriptor, 0) & POLLERR) != 0; };
-  if (taken_error(socket) == 0 || queued_bytes(socket.descriptor, FIONREAD) == 0 ||
-      !(find_mark(socket.descriptor, wire::kHolderMark) || has_stand_in()))
-    return false;
-  if (has_stand_in() && uses_error_queue(socket.descriptor)) return false;
-  if (!has_stand_in()) leave_stand_in_error(socket);
-  return has_stand_in();
+bool leave_error_in_kernel(const Socket& socket, int error) {
+  const int descriptor = socket.descriptor;
+  set_lasting_mark(descriptor, wire::kTakenMark, error);
+  if (fin_hides_errors(descriptor)) return false;
+  if ((poll_now(descriptor, 0) & POLLERR) == 0 || uses_error_queue(descriptor)) store_stand_in(descriptor);
+  return (poll_now(descriptor, 0) & POLLERR) != 0;
 }
 
 long past_stand_in_error(const Socket& socket, long result) {
@@ -141,12 +142,14 @@ void learn_of_taken_error(Socket& socket) {
   hold_error(socket, taken != 0 ? taken : ECONNRESET);
 }
 
-MayTakeError::MayTakeError(Socket& socket) : socket_(socket) {
-  socket_.taking_steps.fetch_add(1);
+// The child of a vfork may be killed in its step, and its parent's threads would then wait for ever.
+MayTakeError::MayTakeError(Socket& socket)
+    : socket_(socket), count_(in_vfork_child(front::this_thread()) ? 0 : 1) {
+  socket_.taking_steps.fetch_add(count_);
 }
 
 MayTakeError::~MayTakeError() {
-  socket_.taking_steps.fetch_sub(1);
+  socket_.taking_steps.fetch_sub(count_);
 }
 
 TakingStep::TakingStep(Socket& socket)

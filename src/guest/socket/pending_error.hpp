@@ -25,9 +25,8 @@ void hold_taken_error(Socket& socket, int error);
 // After that, for a step of a write. A holder with no guest would read a clean end, so this leaves it another
 // error in the kernel's socket.
 void leave_stand_in_error(const Socket& socket);
-// In place of the hand-back of such an error, if another holder may be reading the kernel's queue. It knows
-// of no error, so nothing would keep it out. False if the hand-back is to be made.
-bool leave_stand_in_beside_readers(const Socket& socket);
+// The same for a held error, before the socket changes hands. False if a FIN would hide it.
+bool leave_error_in_kernel(const Socket& socket, int error);
 // For a kernel call's result. Gives the error that a stand-in is for.
 long past_stand_in_error(const Socket& socket, long result);
 // Before the socket changes hands, so that the next holder gets an error that a dump has lost.
@@ -55,6 +54,7 @@ class MayTakeError {
 
  private:
   Socket& socket_;
+  int count_;
 };
 
 // The same for the other holders too, in a write. With the sending turn.

@@ -1,4 +1,4 @@
-// What a socket's ring and saved bytes add to the kernel's answer to poll, select and epoll.
+// What a socket's ring adds to the kernel's answer to poll, select and epoll.
 //
 // Nothing here waits for a turn or takes a lock, so the caller may hold any.
 #pragma once
@@ -17,13 +17,6 @@ inline constexpr uint32_t kAlwaysReported = POLLERR | POLLHUP;
 
 inline bool kernel_tells_all(const Socket& socket) {
   return socket.path == Path::kDirect;
-}
-
-// A hand-back shows an error or a hang-up for a moment, and leaves the socket as one that has changed hands.
-inline bool may_come_from_hand_back(const Socket& socket, uint32_t events) {
-  return (events & kAlwaysReported) != 0 &&
-         (socket.is(State::kHandingBack) ||
-          (socket.slot.load() == nullptr ? socket.holders.may_be_shared() : has_any_holder_saved(socket)));
 }
 
 inline bool writes_to_ring(const Socket& socket) {

@@ -1,4 +1,4 @@
-// Reading a socket on the slow path: its saved bytes or its ring first, and then the kernel's queue.
+// Reading a socket on the slow path: its ring first, and then the kernel's queue.
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
 
@@ -8,12 +8,10 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
-#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/pace.hpp"
-#include "guest/socket/progress.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
@@ -50,26 +48,6 @@ bool ends_long_read(int descriptor) {
   return zero_copy == 0 && is_news_for_read(descriptor, events);
 }
 
-// An error is handed back behind the kernel's queue, with no saved bytes whose turn would keep readers out.
-bool may_have_error_handed_back(const Socket& socket) {
-  return socket.error.load() != 0 || socket.doubt.load() != 0 ||
-         (socket.holders.spells_token != 0 && socket.is(State::kDraining));
-}
-
-// KeptIntact within the receiving turn.
-class ReadersGate {
- public:
-  ReadersGate(Socket& socket, int descriptor, bool is_needed) {
-    if (!is_needed) return;
-    sending_.emplace(socket, socket.out.turn);
-    intact_.emplace(descriptor);
-  }
-
- private:
-  std::optional<InTurn> sending_;
-  std::optional<KeptIntact> intact_;
-};
-
 class Reception {
  public:
   Reception(Socket& socket, Transfer& transfer)
@@ -80,8 +58,6 @@ class Reception {
 
   long run() {
     while (step()) handle_agent_notices();
-    if (transfer_.done > 0 && !peek_) show_progress(socket_, transfer_.done);
-    if (topped_up_ > 0) count_tcp_traffic(socket_, topped_up_, false);
     if (has_emptied_) lock_and_settle(socket_);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
@@ -94,8 +70,7 @@ class Reception {
     kHearKernel,
     kReadKernel,
     kPeekAgain,
-    kWaitForHolder,
-    kSave,
+    kAwaitRecall,
     kEndForNonsense
   };
 
@@ -114,10 +89,9 @@ class Reception {
         return read_kernel();
       case Next::kPeekAgain:
         return wait_to_peek_again();
-      case Next::kWaitForHolder:
-        return wait_for_holder();
-      case Next::kSave:
-        return try_to_end_rings_and_save(socket_) || end_with(-ENOMEM);
+      case Next::kAwaitRecall:
+        await_recalled_bytes(socket_);
+        return true;
       case Next::kEndForNonsense:
         end_for_nonsense();
         return true;
@@ -139,18 +113,18 @@ class Reception {
     if (precedence_.is_signals()) return end_with(interrupted(deadline_)), Next::kReturn;
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
-    if (socket_.saved.load() != nullptr) return read_saved();
     if (slot_ == nullptr) return turn_to_kernel();
-    const channel::Ring& incoming = socket_.incoming(*slot_);
     if (socket_.has(Fact::kRingIsNonsense) || !socket_.in.ring.collect()) return Next::kEndForNonsense;
+    if (is_being_recalled(socket_) && !std::exchange(has_awaited_recall_, true)) return Next::kAwaitRecall;
+    // A pipe could not give back bytes that are recalled while it takes them.
+    if (!pass_recalled(socket_) || transfer_.kernel_only)
+      return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;
     if (socket_.in.ring.unread() > 0) {
       if (!prove_run(socket_)) return Next::kEndForNonsense;
-      // A ring is read by copying its bytes and then claiming them, and a pipe could not give back those that
-      // are frozen in between.
-      if (channel::is_frozen(incoming) || transfer_.consumes) return Next::kSave;
       const long result = read_ring();
       if (result < 0) return result == channel::kOvertaken ? Next::kLookAgain : Next::kEndForNonsense;
-      if (is_satisfied()) {
+      // While the ring had those bytes, the kernel had none.
+      if (is_satisfied() || !wait_all_) {
         // A program that reads just what it expects would otherwise keep stale news for ever.
         if (socket_.kernel_news.is_set()) refresh_kernel_news();
         return Next::kReturn;
@@ -164,7 +138,7 @@ class Reception {
     // Stale news must not disarm the ring. A quick writer would answer over TCP just then, and renew it.
     if (socket_.kernel_news.is_set() && counts_are_equal()) refresh_kernel_news();
     if (!tcp_is_quiet() && !prove_end_of_run(socket_)) return Next::kEndForNonsense;
-    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_from_ring_to_kernel() : Next::kLookAgain;
+    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {
       seen_ = socket_.in.ring.collected();
@@ -175,13 +149,6 @@ class Reception {
     if (std::exchange(socket_.in.was_empty, true) && !has_heard_kernel_) return Next::kHearKernel;
     failure_ = -EAGAIN;
     return Next::kReturn;
-  }
-
-  // A peek claims no bytes. Once the ring is frozen, the kernel may come to have some of them too.
-  Next turn_from_ring_to_kernel() {
-    const bool has_peeked = peek_ && transfer_.done > 0;
-    const Next next = turn_to_kernel();
-    return has_peeked && channel::is_frozen(socket_.incoming(*slot_)) ? Next::kLookAgain : next;
   }
 
   [[nodiscard]] bool counts_are_equal() const {
@@ -216,22 +183,6 @@ class Reception {
     return static_cast<uint32_t>(moved);
   }
 
-  Next read_saved() {
-    SavedBytes& saved = *socket_.saved.load();
-    const auto turn = SavedBytes::Turn::briefly(saved, descriptor());
-    if (!turn) return load_read_options(socket_), Next::kWaitForHolder;
-    const bool had_bytes = saved.unread() > 0;
-    const size_t count = std::min(saved.unread(), transfer_.left());
-    const size_t taken = had_bytes ? note_taken(transfer_.move(saved.front(), count), count) : 0;
-    if (!peek_) {
-      saved.consume(taken, descriptor());
-      count_ring_bytes_read(socket_, taken);
-    }
-    has_emptied_ = saved.unread() == 0;
-    if (has_emptied_) socket_.saved_are_gone.store(true);
-    return had_bytes && is_satisfied() ? Next::kReturn : turn_to_kernel();
-  }
-
   // Returns what Reader::read does.
   long read_ring() {
     channel::Ring& incoming = socket_.incoming(*slot_);
@@ -254,7 +205,6 @@ class Reception {
       socket_.read_at = rough_now();
     } else {
       has_emptied_ = slot_is_spent(socket_);
-      release_options_if_read(socket_);
     }
     return result;
   }
@@ -264,39 +214,12 @@ class Reception {
     if (socket_.has(Fact::kRingIsNonsense)) nap(kPause);
   }
 
-  // A read that has bytes goes on into the kernel's queue within its turn, so that no other thread's read
-  // gets the bytes between. Only one that has to wait for more leaves the turn first, as it does the kernel's
-  // lock.
+  // Only a read that waits for all its bytes comes here with some. A peek has claimed none of them, and a
+  // recall would bring them again.
   Next turn_to_kernel() {
-    if (transfer_.done > 0) {
-      const long result = top_up();
-      if (wait_all_ && !socket_.is(State::kRing)) load_read_options(socket_);
-      const bool waits =
-          wait_all_ && may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
-      if (!waits || peek_ || result > 0) {
-        note_kernels_answer(result, transfer_.done);
-        return !waits ? Next::kReturn : peek_ ? Next::kPeekAgain : Next::kLookAgain;
-      }
-    }
+    if (transfer_.done > 0 && peek_) return may_block() ? Next::kPeekAgain : Next::kReturn;
     ++socket_.in.tcp.calls;
     return Next::kReadKernel;
-  }
-
-  // A short read tells an edge-triggered program that the queue is empty, so the read takes what the kernel
-  // has too. It asks for no more than that, which leaves an error for the next call.
-  long top_up() {
-    const bool peeks_past_ring = peek_ && slot_ != nullptr && may_be_rebuilt(socket_);
-    const ReadersGate gate(socket_, descriptor(), peeks_past_ring || may_have_error_handed_back(socket_));
-    const size_t queued = waiting_in_kernel(descriptor());
-    if ((queued > 0 || wait_all_) && is_at_urgent_mark()) return kNothingAtHand;
-    if (queued == 0) return -EAGAIN;
-    const MayTakeError taking(socket_);
-    const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
-    if (has_taken_fatal_error(descriptor(), result))
-      hold_taken_error(socket_, static_cast<int>(-as_reported(socket_, result)));
-    if (result > 0) transfer_.done += result;
-    if (result > 0 && !peek_) topped_up_ += result;
-    return result;
   }
 
   // The kernel cannot wait for a peek that has begun with other bytes. It looks once more after the end.
@@ -307,17 +230,6 @@ class Reception {
     if (has_seen_end_) return true;
     nap(std::min(deadline_.remaining(), kMillisecond));
     return !signal_is_held() && deadline_.remaining() > 0;
-  }
-
-  // Another holder keeps the saved bytes' turn, and may be stopped. The bytes will raise no edge of their
-  // own.
-  bool wait_for_holder() {
-    if (may_block()) begin_waiting();
-    precedence_.note_awake();
-    if (may_block() && signal_is_held()) return end_with(interrupted(deadline_));
-    if (may_block() && deadline_.remaining() > 0) return nap(kMillisecond), true;
-    post_news(socket_, SocketNews::kHasBytes);
-    return end_with(-EAGAIN);
   }
 
   // For a step that ends the call.
@@ -338,7 +250,7 @@ class Reception {
     const auto has_news = [&] {
       const channel::Tail tail{ring.tail.load()};
       return tail.written() != seen_ || !tail.open() || ring.tcp_sent.load() != taken_ + 1 ||
-             socket_.slot.load() != slot_ || socket_.kernel_news.is_set() || is_told_of_stall();
+             socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
     };
     begin_waiting();
     precedence_.note_awake();
@@ -362,10 +274,11 @@ class Reception {
   long call_kernel() {
     const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
     // MSG_WAITALL in the kernel would keep the ring shut.
-    if (transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings && may_block())) begin_waiting();
+    if (transfer_.done > 0 && !is_on_rings) load_read_options(socket_);
+    if ((transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings)) && may_block()) begin_waiting();
     if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
       return kTryAgain;  // the news was stale, so the place to wait is the ring
-    if (!waited_ && !transfer_.must_step_in_turn() && !may_have_error_handed_back(socket_))
+    if (!waited_ && transfer_.done == 0 && !transfer_.must_step_in_turn())
       return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
     const long result = take_queued();
     if (may_block() && (result == -EAGAIN || wait_all_)) begin_waiting();
@@ -380,7 +293,6 @@ class Reception {
     const InTurn turn(socket_, socket_.in.turn);
     if (precedence_.is_signals()) return interrupted(deadline_);
     if (!waited_ && !socket_.is(State::kRing)) load_read_options(socket_);
-    const ReadersGate gate(socket_, descriptor(), may_have_error_handed_back(socket_));
     if (transfer_.done > 0) {
       // A read of an empty queue would take an error that must stay where every holder and call finds it.
       const bool has_ended = ends_long_read(descriptor());
@@ -388,8 +300,6 @@ class Reception {
       if (is_at_urgent_mark()) return kNothingAtHand;
       if (is_empty) return has_ended ? kNothingAtHand : -EAGAIN;
     }
-    // No flag keeps a splice from waiting for a blocking socket.
-    if (transfer_.consumes && !is_news_for_read(descriptor(), poll_now(descriptor(), POLLIN))) return -EAGAIN;
     return make(transfer_.kernel_step(descriptor(), SIZE_MAX, MSG_DONTWAIT).call);
   }
 
@@ -414,13 +324,17 @@ class Reception {
 
   // False if the call is over.
   bool read_kernel() {
-    if (std::exchange(has_emptied_, false)) lock_and_settle(socket_);
+    if (std::exchange(has_emptied_, false) || slot_is_spent(socket_)) lock_and_settle(socket_);
     handle_agent_notices();
     std::optional<MayTakeError> taking;
     if (transfer_.done > 0) taking.emplace(socket_);
     long result = call_kernel();
     end_kernel_call(result);
     if (result == kTryAgain) return true;
+    if (stands_for_fin(result)) {
+      if (thaws_ring()) return true;
+      result = 0;
+    }
     const bool has_failed = has_taken_fatal_error(descriptor(), result);
     const bool ended = has_failed || (result == 0 && transfer_.size > 0);
     // It may have taken a slot during the call, and even left it again.
@@ -428,8 +342,7 @@ class Reception {
         slot_ != nullptr || socket_.slot.load() != nullptr || socket_.out.ring_bytes != 0;
     if (has_failed && knows_rings) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
-    if (is_in_doubt(socket_) && ended && result == 0) judge_fin_in_doubt(socket_);
-    if (ended && knows_rings && judge_end(result)) return true;
+    if (ended && knows_rings) taking.reset(), settle_at_end(socket_);
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
       transfer_.done += result;
@@ -441,17 +354,27 @@ class Reception {
     return false;
   }
 
-  // True if the kernel is to be asked again, since its FIN may have become a reset.
-  bool judge_end(long result) {
-    settle_at_end(socket_);
-    return result == 0 && !std::exchange(has_judged_end_, true);
+  // Another thread may have taken the reset, and a splice leaves the ring's bytes unread.
+  bool stands_for_fin(long result) {
+    const bool may_be_reset =
+        result == -ECONNRESET ||
+        ((result == 0 || result == kNothingAtHand) && transfer_.size > 0 && socket_.slot.load() != nullptr &&
+         tcp_state(descriptor()) == TcpState::kClosed);
+    const bool has_passed_ring = transfer_.kernel_only && has_unread_in_ring(socket_);
+    return may_be_reset && !has_passed_ring && has_peer_closed(socket_);
   }
 
-  // A receive of no bytes takes an error from an empty socket.
+  bool thaws_ring() {
+    const InTurn turn(socket_, socket_.in.turn);
+    return !transfer_.kernel_only && (has_unread_in_ring(socket_) || thaw_ring(socket_));
+  }
+
+  // A receive of no bytes takes an error from an empty socket. EPIPE is for writers alone.
   long with_held_error(long result, bool ended) {
     if (ended && result == 0) learn_of_taken_error(socket_), result = take_unread_reset(descriptor());
     const bool takes_error =
-        socket_.error.load() != 0 && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
+        socket_.error.load() != 0 && socket_.error.load() != EPIPE &&
+        (ended || result == -ENOTCONN || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
     const long held = takes_error ? take_held_error(socket_) : 0;
     return held != 0 ? held : result;
   }
@@ -462,11 +385,10 @@ class Reception {
   const bool wait_all_;
   bool stopped_ = false;           // the destination took less than it was offered
   bool waited_ = false;            // `deadline_` runs
-  bool has_emptied_ = false;       // the saved bytes or a spent ring, so a transition is due
+  bool has_emptied_ = false;       // a spent ring, so a transition is due
   bool has_heard_kernel_ = false;  // in this call
-  bool has_judged_end_ = false;
+  bool has_awaited_recall_ = false;
   bool has_seen_end_ = false;      // of what a peek waits for
-  size_t topped_up_ = 0;           // from the kernel, and not yet counted as traffic
   channel::Slot* slot_ = nullptr;  // as of the last look
   uint32_t seen_ = 0;              // the ring's position then
   uint32_t taken_ = 0;             // the count of TCP bytes then
@@ -488,20 +410,19 @@ long after_eager_wait(Socket& socket, int flags) {
 long receive(Socket& socket, Transfer& transfer) {
   begin_use(socket);
   keep_up_if_due(socket, socket.in.turn);
-  withdraw_used_advance(socket);
   const bool is_eager = eager && !socket.offering.was_awaited;
   if (is_eager) offer_eagerly(socket, transfer.flags);
-  const long result = past_repeated_reset(socket, [&] { return Reception(socket, transfer).run(); });
+  const long result = Reception(socket, transfer).run();
   allow_direct_calls(socket);
   return is_eager && result == kRestart ? after_eager_wait(socket, transfer.flags) : result;
 }
 
-size_t buffered_bytes(Socket& socket) {
-  const InTurn turn(socket, socket.in.turn);
-  if (const SavedBytes* saved = socket.saved.load()) return saved->unread_now(socket.descriptor);
-  if (!has_unread_in_ring(socket)) return 0;
-  if (channel::is_frozen(socket.incoming(*socket.slot.load()))) return unread_by_any_holder(socket);
-  return socket.in.ring.collect() ? socket.in.ring.unread() : 0;
+// While the ring has bytes, the kernel has none.
+size_t unread_bytes(Socket& socket) {
+  if (const InTurn turn(socket, socket.in.turn); has_unread_in_ring(socket) && socket.in.ring.collect())
+    return socket.in.ring.unread();
+  await_recalled_bytes(socket);
+  return queued_bytes(socket.descriptor, FIONREAD);
 }
 
 }  // namespace nearwire::guest

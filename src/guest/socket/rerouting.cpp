@@ -9,6 +9,7 @@
 #include "guest/link/mailbox.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/run.hpp"
 #include "protocol/wire/socket_map.hpp"
 
 namespace nearwire::guest {
@@ -146,7 +147,7 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   const channel::Tail tail{socket.out.ring.ring().tail.load()};
   if (queue->length != 0 || !tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
   socket.flow.rerouting.early_writes = 0;
-  return tcp.is_confirmed = true;
+  return tcp.is_confirmed = begin_run(socket, sequence_sent(*queue));
 }
 
 bool prove_run(Socket& socket) {

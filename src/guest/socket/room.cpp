@@ -38,43 +38,24 @@ uint32_t greatest_automatic_buffer() {
   return greatest.load();
 }
 
-}  // namespace
+// The kernel charges a buffer for each packet's overhead too, and calls a socket writable only while a third
+// of it is free.
+constexpr uint32_t kEighthsForRing = 5;
 
-// A program that sizes its buffers is asking for back-pressure. The kernel doubles SO_SNDBUF, and its
-// reader's buffer takes more still, so the ring adds an eighth or so to what TCP would take.
-void load_ring_limit(Socket& socket) {
+void set_ring_limit(Socket& socket, uint32_t bytes) {
   constexpr uint32_t kLeastLimit = 1024;
-  const bool is_locked = kSendBuffer.is_locked(socket.descriptor);
-  const uint32_t size = kSendBuffer.size(socket.descriptor);
-  uint32_t unsent = 0;
-  get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
-  uint32_t limit = is_locked ? size / 4 : kRingBytes;
-  if (unsent != 0) limit = std::min(limit, unsent);
-  socket.out.limit = std::clamp(limit, kLeastLimit, kRingBytes);
-  socket.out.kernel_has_room.store(false);
-  socket.flow.wanted_buffer.store(0);
-  socket.flow.send_buffer = is_locked ? UINT32_MAX : size;
+  socket.out.limit = std::max(std::min(bytes, socket.flow.most_in_ring), kLeastLimit);
 }
 
-// The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
-// is faster on rings than the kernel's tuning, so the buffer also takes what a small pool has kept out of the
-// ring.
-void widen_send_buffer(Socket& socket, size_t bytes) {
-  constexpr int64_t kBetweenRequests = 100 * kMillisecond;
+void widen_to(Socket& socket, uint64_t earned) {
+  constexpr int64_t kBetweenRequests = 10 * kMillisecond;
   Flow& flow = socket.flow;
-  flow.sent.note(read_by_peer(socket));
-  constexpr uint32_t kStep = kRingBytes / 8;
-  const uint32_t kept_out = socket.out.limit - std::min(socket.out.limit, socket.out.ring.unread());
-  if (socket.out.ring.open(socket.out.tcp.bytes)) flow.kept_out = (kept_out + kStep / 2) / kStep * kStep;
-  const uint64_t earned = std::max<uint64_t>(std::bit_floor(4 * flow.sent.most), flow.kept_out);
-  if (earned <= flow.send_buffer || unread_on_tcp(socket) + bytes <= flow.send_buffer / 2 ||
-      rough_now() < flow.widen_at) {
-    return;
-  }
+  if (earned <= flow.send_buffer || rough_now() < flow.widen_at) return;
   const uint32_t greatest = greatest_automatic_buffer();
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
   const bool is_automatic = !kSendBuffer.is_locked(socket.descriptor);
   const uint32_t size = is_automatic ? kSendBuffer.grow_towards(socket.descriptor, wanted) : 0;
+  if (is_automatic) set_ring_limit(socket, size / 8 * kEighthsForRing);
   flow.send_buffer = is_automatic && size + 1 < greatest ? size : UINT32_MAX;
   flow.wanted_buffer.store(flow.send_buffer < wanted ? wanted : 0);
   if (flow.send_buffer >= wanted) return;
@@ -83,18 +64,40 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
   post_news(socket, SocketNews::kUnsettled);
 }
 
+}  // namespace
+
+// A program that sizes its buffers is asking for back-pressure, and may have chosen a very small one.
+void load_ring_limit(Socket& socket) {
+  const bool is_locked = kSendBuffer.is_locked(socket.descriptor);
+  const uint32_t size = kSendBuffer.size(socket.descriptor);
+  uint32_t unsent = 0;
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
+  socket.flow.most_in_ring = unsent != 0 ? std::min(kRingBytes, unsent) : kRingBytes;
+  set_ring_limit(socket, is_locked ? size / 4 : size / 8 * kEighthsForRing);
+  socket.out.kernel_has_room.store(false);
+  socket.flow.wanted_buffer.store(0);
+  socket.flow.send_buffer = is_locked ? UINT32_MAX : size;
+}
+
+void widen_for_ring(Socket& socket, size_t bytes) {
+  const uint64_t burst = std::bit_ceil(2 * (uint64_t{socket.out.ring.unread()} + bytes));
+  const uint64_t limit = std::min<uint64_t>(burst, socket.flow.most_in_ring);
+  if (limit > socket.out.limit) widen_to(socket, (limit / kEighthsForRing + 1) * 8);
+}
+
+// The kernel's own size is about four times its congestion window, with the overhead of packets.
+void widen_send_buffer(Socket& socket, size_t bytes) {
+  Flow& flow = socket.flow;
+  flow.sent.note(read_by_peer(socket));
+  if (unread_on_tcp(socket) + socket.out.ring.unread() + bytes > flow.send_buffer / 2)
+    widen_to(socket, std::bit_floor(4 * flow.sent.most));
+}
+
 void ask_to_widen(Socket& socket) {
-  const auto ask = [&](uint32_t bytes, uint32_t receive_buffer) {
-    if (!socket.is(State::kRing) || bytes == 0 || !begin_session()) return;
-    send_to_agent(wire::Widen{.side = socket.side,
-                              .slot = socket.slot_index,
-                              .channel = socket.mapping->id,
-                              .bytes = bytes,
-                              .receive_buffer = receive_buffer});
-  };
-  ask(socket.flow.wanted_buffer.load(), 0);
-  const uint64_t change = socket.flow.wanted_receive_buffer.exchange(0);
-  ask(static_cast<uint32_t>(change), change >> 32);
+  const uint32_t bytes = socket.flow.wanted_buffer.load();
+  if (!socket.is(State::kRing) || bytes == 0 || !begin_session()) return;
+  send_to_agent(wire::Widen{
+      .side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id, .bytes = bytes});
 }
 
 void ask_for_more_room(Mapping& mapping, size_t lacking, size_t noted) {

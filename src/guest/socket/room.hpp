@@ -1,8 +1,10 @@
 // The room that a writer has: in its ring, in its channel's pool, and in the kernel's send buffer.
 //
-// A writer whose ring is full, or is shut because its reader is behind on TCP, spills into TCP. So only the
-// kernel ever refuses a write or calls a socket unwritable, and a socket takes all that TCP's would. A stream
-// that is faster than its reader stays on TCP until the reader has caught up.
+// A writer whose ring is full, or is shut because its reader is behind on TCP, recalls the ring and spills
+// into TCP. So only the kernel ever refuses a write or calls a socket unwritable, and a socket takes all that
+// TCP's would. A stream that is faster than its reader stays on TCP until the reader has caught up.
+//
+// A ring holds no more than the send buffer would take of it, so that buffer grows with the ring's bursts.
 //
 // The functions that take a socket need its sending turn, and a slot.
 #pragma once
@@ -28,6 +30,9 @@ inline uint64_t read_by_peer(const Socket& socket) {
   return socket.out.ring_bytes - std::min<uint64_t>(socket.out.ring.unread(), socket.out.ring_bytes);
 }
 
+// Before `bytes` are added to the ring. Raises its limit if they would take it past the half.
+void widen_for_ring(Socket& socket, size_t bytes);
+
 // Before a spill of `bytes`. The kernel grows a send buffer with the bursts that it has delivered, so after
 // traffic on a ring the buffer may be smaller than TCP's would be by now. This grows it with the ring's
 // bursts, once that may matter.
@@ -37,7 +42,7 @@ void widen_send_buffer(Socket& socket, size_t bytes);
 inline bool awaits_widening(const Socket& socket) {
   return socket.is(State::kRing) && socket.flow.wanted_buffer.load() != 0;
 }
-// Asks the agent if so, and for any change to the receive buffer. With process_lock, in place of the turn.
+// Asks the agent if so. With process_lock, in place of the turn.
 void ask_to_widen(Socket& socket);
 
 // Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,

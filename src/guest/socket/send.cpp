@@ -8,13 +8,11 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/joining.hpp"
-#include "guest/socket/keepalive.hpp"
-#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/pace.hpp"
-#include "guest/socket/progress.hpp"
+#include "guest/socket/patience.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
@@ -33,6 +31,13 @@ constexpr size_t kMostWithoutBlocking = 16 << 20;
 // A turn goes to whoever asks first, so a thread that has slept for it needs a start.
 constexpr int64_t kTimeToWake = 50 * kMicrosecond;
 
+// The bytes go nowhere, as they would on TCP. A file or a pipe gives up none for that, and gets EPIPE at
+// once.
+long write_to_closed_peer(Socket& socket, Transfer& transfer) {
+  note_write_to_closed_peer(socket);
+  return transfer.goes_in_pieces ? send(socket, transfer) : static_cast<long>(transfer.size);
+}
+
 class Transmission {
  public:
   Transmission(Socket& socket, Transfer& transfer) : socket_(socket), transfer_(transfer) {}
@@ -42,13 +47,13 @@ class Transmission {
       account();
       handle_agent_notices();
     }
-    if (has_shut_ring_) end_kernel_wait(socket_);
     account();
+    if (has_met_fin_ && transfer_.done == 0) return write_to_closed_peer(socket_, transfer_);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
  private:
-  enum class Next { kReturn, kLookAgain, kGiveWay, kWriteKernel, kWaitForKernel };
+  enum class Next { kReturn, kLookAgain, kGiveWay, kWaitForAgent, kWriteKernel, kWaitForKernel };
 
   // False if the call is over.
   bool step() {
@@ -58,6 +63,8 @@ class Transmission {
       case Next::kGiveWay:
         nap(kTimeToWake);
         return true;
+      case Next::kWaitForAgent:
+        return wait_for_agent();
       case Next::kWriteKernel:
         write_kernel();
         return false;
@@ -179,6 +186,7 @@ class Transmission {
 
   void fill_ring() {
     socket_.flow.burst_blocks = 0;
+    widen_for_ring(socket_, transfer_.left());
     bool has_noted_pool = false;
     while (transfer_.left() > 0 && !gives_way_) {
       Batch batch;
@@ -193,39 +201,49 @@ class Transmission {
     }
   }
 
-  // While the guest may have bytes to hand back, no call may sleep in the kernel's socket.
+  // The ring's unread bytes go first. A socket that has no room for those has none for these.
   Next turn_to_kernel() {
-    const SavedBytes* saved = socket_.saved.load();
-    if (!socket_.is(State::kRing) ? slot_ != nullptr || saved != nullptr || is_in_mid_call() : waited_)
+    if (!socket_.is(State::kRing) ? slot_ != nullptr || is_in_mid_call() : waited_)
       load_write_options(socket_);
-    // Another holder may have read the saved bytes, or handed them back for a program with no guest.
-    const bool has_bytes =
-        saved != nullptr ? saved->unread_now(descriptor()) > 0 : has_unread_in_ring(socket_);
-    if (has_bytes || waited_ || transfer_.must_step_in_turn() ||
-        (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
-      const Gate gate(socket_, descriptor());
-      return has_ended_in_mid_call() ? Next::kReturn : write_kernel_at_once();
-    }
-    if (has_ended_in_mid_call()) return Next::kReturn;
-    socket_.sleeping_writes.fetch_add(1);
+    const Recall recall = slot_ != nullptr ? end_run(socket_) : Recall::kDone;
+    if (recall == Recall::kBusy) return Next::kWaitForAgent;
+    if (recall == Recall::kNoRoom)
+      return failure_ = -EAGAIN, may_block() ? Next::kWaitForKernel : Next::kReturn;
+    if (has_ended_in_mid_call() || takes_held_error()) return Next::kReturn;
+    if (waited_ || transfer_.must_step_in_turn() ||
+        (!goes_on_in_one_call_ && (socket_.is(State::kRing) || transfer_.done > 0)))
+      return write_kernel_at_once();
     begin_kernel_call(SIZE_MAX, 0);
     return Next::kWriteKernel;
   }
 
-  // Another step would then take an error that belongs to the next call, which any holder may make. Within
-  // the turn and the gate, since a hand-back makes the socket look closed for a moment.
+  // Another step would then take an error that belongs to the next call, which any holder may make.
   [[nodiscard]] bool has_ended_in_mid_call() const {
-    return transfer_.done > 0 && (waited_ || has_shut_ring_) && (poll_now(descriptor(), 0) & POLLHUP) != 0;
+    return transfer_.done > 0 && (socket_.error.load() != 0 || ((waited_ || goes_on_in_one_call_) &&
+                                                                (poll_now(descriptor(), 0) & POLLHUP) != 0));
+  }
+
+  // The kernel gives EPIPE again, with its signal.
+  bool takes_held_error() {
+    failure_ = take_held_error(socket_);
+    if (failure_ == -EPIPE) take_reset_for_fin(socket_), failure_ = 0;
+    return failure_ != 0;
+  }
+
+  // It is sending the ring's bytes, which takes it some microseconds.
+  bool wait_for_agent() {
+    if (for_agent_.nap()) return true;
+    const InTurn turn(socket_, socket_.out.turn);
+    if (end_run(socket_) != Recall::kDone) abandon_run(socket_);
+    return true;
   }
 
   void announce_tcp(size_t span) {
     span_ = span;
-    begin_write_beside_child(socket_, descriptor());
     ++socket_.out.tcp.calls;
     socket_.tcp_under_way += span;
     open_outgoing(socket_);
     if (socket_.is(State::kRing)) notify_peer(socket_);
-    answer_for_unread_before_write(socket_);
   }
 
   // SIGPIPE is for a call that has sent nothing.
@@ -239,10 +257,8 @@ class Transmission {
   void end_kernel_call(long result) {
     TcpCount& tcp = socket_.out.tcp;
     --tcp.calls;
-    end_write_beside_child(socket_);
     socket_.tcp_under_way -= span_;
     socket_.out.kernel_has_room.store_release(false);
-    socket_.flow.refused_at.store_release(result < static_cast<long>(span_) ? rough_now() : 0);
     if (result > 0) {
       tcp.add(result);
       transfer_.done += result;
@@ -261,6 +277,7 @@ class Transmission {
   void fail(long result) {
     failure_ = result;
     if (is_files_error(result)) return;
+    if (result == -ECONNRESET && has_peer_closed(socket_)) return void(has_met_fin_ = true);
     failure_ = as_reported(socket_, result);
     if (!has_taken_fatal_error(descriptor(), result)) return;
     if (slot_ != nullptr) socket_.note(Fact::kHasFailed);
@@ -295,9 +312,7 @@ class Transmission {
         return socket_.out.turn.is_awaited() ? Next::kGiveWay : Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
-    const bool source_ran_dry = transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && span_ > 0;
-    const bool waits =
-        may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN) && !source_ran_dry;
+    const bool waits = may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
     return waits ? Next::kWaitForKernel : Next::kReturn;
   }
 
@@ -306,28 +321,15 @@ class Transmission {
     {
       const InTurn turn(socket_, socket_.out.turn);
       end_kernel_call(result);
-      socket_.sleeping_writes.fetch_sub(1);
     }
     if (result < 0) fail(result);
   }
 
-  // Early room matters to a call that is timed, or short enough for its program to time.
-  [[nodiscard]] bool wants_early_room() const {
-    return socket_.is(State::kRing) &&
-           (socket_.options.send_timeout != Deadline::kNever || transfer_.size <= kRingBytes);
-  }
-
-  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's.
-  // That could be no TakingStep, so it is not for a shared socket. Nor would it notice early room.
-  bool shut_incoming_ring() {
-    if (wants_early_room()) return false;
-    if (waited_ || has_shut_ring_ || transfer_.must_step_in_turn() || socket_.holders.may_be_shared() ||
-        socket_.saved.load() != nullptr || has_unread_in_ring(socket_) || awaits_widening(socket_)) {
-      return false;
-    }
-    has_shut_ring_ = begin_kernel_wait(socket_);
-    if (!has_shut_ring_) end_kernel_wait(socket_);
-    return has_shut_ring_;
+  // The rest of a write can be one call of the kernel's. That could be no TakingStep, so it is not for a
+  // shared socket.
+  [[nodiscard]] bool may_go_on_in_one_call() const {
+    return !waited_ && !goes_on_in_one_call_ && !transfer_.must_step_in_turn() &&
+           !socket_.holders.may_be_shared() && !awaits_widening(socket_) && !socket_.out.has_run;
   }
 
   // For a step that ends the call.
@@ -339,7 +341,7 @@ class Transmission {
   // False if the call is over.
   bool wait_for_kernel() {
     failure_ = 0;
-    if (shut_incoming_ring()) return true;
+    if (may_go_on_in_one_call()) return goes_on_in_one_call_ = true;
     // The kernel makes another send, with the whole timeout, after each piece, and after one that has moved
     // bytes before it timed out.
     const bool is_new_send =
@@ -353,11 +355,9 @@ class Transmission {
     }
     if (has_timed_out_) return end_with(-EAGAIN);
     handle_agent_notices();
-    // Each look takes whatever room there is, the one after the timeout too.
-    const bool looks = wants_early_room();
-    const int64_t longest = looks ? kLongWaitForRoom : awaits_widening(socket_) ? kSecond : Deadline::kNever;
+    const int64_t longest = awaits_widening(socket_) || socket_.out.has_run ? kSecond : Deadline::kNever;
     has_timed_out_ = !await_kernel(descriptor(), POLLOUT, deadline_, longest);
-    if (has_timed_out_) return looks || transfer_.goes_in_pieces || end_with(-EAGAIN);
+    if (has_timed_out_) return transfer_.goes_in_pieces || end_with(-EAGAIN);
     return !signal_is_held() || end_with(interrupted(deadline_));
   }
 
@@ -373,15 +373,17 @@ class Transmission {
   bool pool_is_low_ = false;
   bool gives_way_ = false;  // to a thread that waits for the turn
   bool has_checked_control_ = false;
-  bool has_shut_ring_ = false;  // the incoming one
-  bool waited_ = false;         // `deadline_` runs
+  bool goes_on_in_one_call_ = false;
+  bool has_met_fin_ = false;  // in the shape of a killed peer's reset
+  bool waited_ = false;       // `deadline_` runs
   bool has_timed_out_ = false;
   Deadline deadline_{Deadline::kNever};
+  Patience for_agent_{Patience::kForOwnRun};
 };
 
 // Whatever the guest can know of a failure comes before the write.
 void catch_up_on_failure(Socket& socket) {
-  if (socket.is(State::kDraining)) return lock_and_settle(socket);
+  if (socket.is(State::kDraining)) return look_for_death(socket);
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return;
   const channel::Ring& outgoing = socket.outgoing(*slot);
@@ -395,9 +397,11 @@ long send(Socket& socket, Transfer& transfer) {
   if (eager) offer_eagerly(socket, transfer.flags);
   keep_up_if_due(socket, socket.out.turn);
   catch_up_on_failure(socket);
-  if (const long error = take_held_error(socket)) return error;
+  if (socket.has(Fact::kPeerHasClosed) && !socket.has(Fact::kShutForWriting))
+    return transfer.size != 0 ? write_to_closed_peer(socket, transfer) : 0;
+  if (socket.error.load() != 0) transfer.kernel_only = true;
   if (transfer.size == 0 || needs_kernels_timer(socket)) transfer.kernel_only = true;
-  const long result = past_repeated_reset(socket, [&] { return Transmission(socket, transfer).run(); });
+  const long result = Transmission(socket, transfer).run();
   allow_direct_calls(socket);
   return result;
 }

@@ -6,8 +6,8 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/pace.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
@@ -106,12 +106,6 @@ class Segments {
 
 [[gnu::cold, gnu::noinline]] void ask_for_room_aside(Mapping& mapping) {
   on_spare_stack(front::this_thread(), [&] { ask_for_more_room(mapping); });
-}
-
-[[gnu::cold, gnu::noinline]] void meet_seal_aside(Socket& socket) {
-  socket.in.turn.use_descriptors();
-  on_spare_stack(front::this_thread(), [&] { release_options_if_read(socket); });
-  socket.in.turn.leave_chore();
 }
 
 // Runs `work(socket)` in the turn of `direction`, if the call's descriptor is on rings and nothing else is
@@ -221,9 +215,6 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
   if (count == 0) [[unlikely]]
     return kSlowPath;
   in.was_empty = false;
-  // The agent may have set reset-on-close for the bytes just read.
-  if (channel::Tail{ring.ring().tail.load()}.sealed()) [[unlikely]]
-    meet_seal_aside(socket);
   count_ring_bytes_read(socket, count);
   if (count >= kBulkBytes) [[unlikely]]
     note_bulk_read(socket, count, front::this_thread());

@@ -4,7 +4,6 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/guard.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -78,6 +77,7 @@ long as_reported(Socket& socket, long result) {
     take_unread_reset(socket.descriptor);
   if (!has_failed) return result;
   socket.note(Fact::kHasFailed);
+  socket.forget(Fact::kPeerHasClosed);
   return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;
 }
 
@@ -108,8 +108,6 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->facts.store_release(0);
   socket->barrier = wire::Reason::kNone;
   socket->error.store(0);
-  socket->doubt.store(0);
-  socket->proof_pipe = -1;
   socket->options = {};
   socket->flow = {};
   socket->offering = {};
@@ -132,9 +130,8 @@ void advance(Socket& socket, Event event) {
 }
 
 void refresh_path(Socket& socket) {
-  const bool knows_more = socket.error.load() != 0 || socket.doubt.load() != 0 || socket.has(Fact::kWasReset);
-  const bool is_idle = is_idle_child.load() && socket.holders.spells_token != 0;
-  const Path path = knows_more || is_idle ? Path::kSlow : path_in(socket.state.load());
+  const bool knows_more = socket.error.load() != 0 || socket.has(Fact::kPeerHasClosed);
+  const Path path = knows_more || socket.holders.is_idle() ? Path::kSlow : path_in(socket.state.load());
   // While an offer stands, nothing depends on how many calls the socket makes.
   const bool is_uncounted = socket.is(State::kOffered) && (!eager || socket.offering.was_awaited);
   if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path)
@@ -153,26 +150,38 @@ void change_descriptor(Socket& socket, int descriptor) {
       cookie_of(socket.descriptor) == cookie_of(descriptor))
     socket.kernel_news.move_in_ear(socket.descriptor, descriptor);
   socket.descriptor = descriptor;
-  if (socket.slot.load() != nullptr) own_tenancy(socket).descriptor.store(descriptor);
+  if (socket.slot.load() != nullptr) own_end(socket).descriptor.store(descriptor);
   set_path(socket, socket.path);
   advance(socket, Event::kOfferEnds);  // the agent knows an offer by its descriptor
+}
+
+void forget_slot(Socket& socket) {
+  socket.slot.store(nullptr);
+  socket.in.tcp.forget();
+  socket.out.tcp.forget();
+  socket.out.has_run = false;
+  for (const Fact fact :
+       {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kWasThawed, Fact::kHasAwaitedPeer})
+    socket.forget(fact);
 }
 
 // Only what differs is written, so that a fork dirties few pages.
 void inherit(Socket& socket) {
   socket.in.turn.forget_holder();
   socket.out.turn.forget_holder();
-  socket.options_lock.forget_holder();
   if (socket.taking_steps.load() != 0) socket.taking_steps.store(0);
   if (socket.in.tcp.calls + socket.out.tcp.calls != 0) {
     socket.in.tcp = socket.out.tcp = {};
     socket.tcp_under_way = 0;
-    socket.sleeping_writes.store(0);
   }
   if (socket.offering.cost != 0) socket.offering.cost = 0;  // the parent judges its own offer
-  if (const SavedBytes* saved = socket.saved.load()) saved->show_to_takers(socket.descriptor);
-  if (successor(socket.state.load(), Event::kBirth) != socket.state.load()) advance(socket, Event::kBirth);
-  if (socket.slot.load() != nullptr) forget_parents_slot(socket);
+  socket.holders.after_birth(socket.slot.load() != nullptr);
+  if (socket.slot.load() != nullptr) {
+    socket.forget(Fact::kPeerHasClosed);  // the parent's ring may have bytes that come before the end
+    forget_slot(socket);
+  }
+  const bool changes = successor(socket.state.load(), Event::kBirth) != socket.state.load();
+  changes ? advance(socket, Event::kBirth) : refresh_path(socket);
 }
 
 }  // namespace nearwire::guest

@@ -11,12 +11,10 @@
 
 #include "guest/link/sleep.hpp"
 #include "guest/socket/flow.hpp"
-#include "guest/socket/held_options.hpp"
 #include "guest/socket/holders.hpp"
 #include "guest/socket/news.hpp"
 #include "guest/socket/pending_error.hpp"
 #include "guest/socket/prospects.hpp"
-#include "guest/socket/saved_bytes.hpp"
 #include "guest/socket/state.hpp"
 #include "guest/socket/turn.hpp"
 #include "guest/sys/descriptors.hpp"
@@ -71,6 +69,7 @@ struct alignas(64) Sending {
   uint16_t slot_index;
   // The kernel has called the socket writable since it was last written to. Any thread may set it.
   Atomic<bool> kernel_has_room;
+  bool has_run;  // it has begun one, and not yet seen it end (run.hpp)
 };
 
 // See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.
@@ -104,6 +103,7 @@ struct Offering {
 struct KernelOptions {
   int64_t receive_timeout;
   int64_t send_timeout;
+  linger on_close;     // the program's own, which a run hides
   bool reports_queue;  // TCP_INQ
   // The timeout was set below zero. The kernel then never waits, but shows the option as 0, which means
   // never.
@@ -113,22 +113,21 @@ struct KernelOptions {
 
 // Facts about a socket that hold until it leaves its slot or is connected anew. Any thread may add one.
 enum class Fact : uint16_t {
-  kUrgentIsExposed = 1,  // an urgent byte follows its ring, and the reader may lack the options to keep it
+  kPeerHasClosed = 1,    // the kernel has a reset that stands for a killed peer's FIN (peers_death.hpp)
   kKernelHasEnded = 2,   // the kernel has reported an error, or a FIN that the peer's guest did not announce
   kRingIsNonsense = 4,   // the peer has broken the protocol
-  kSentAreSettled = 8,   // nothing more is to be learnt of the bytes that it wrote
+  kWasThawed = 8,        // its ring has been passed over the bytes that a killed peer had recalled
   kShutForWriting = 16,  // by this process
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
-  kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
-  kWasReset = 512,       // by the guest, for lost bytes. The kernel's socket may not look it
+  kOwesHandOver = 256,   // a thread that held process_lock has left that for later (process/pinning.hpp)
+  kWasReset = 512,       // by the guest
   kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
   kHadEarlyCall = 2048,  // its outgoing ring opened beside a direct call, which may be a read
-  kIsConnecting = 4096,  // a connect has given EINPROGRESS, and no later one has told how it ended
-  kHasProgramsLocks = 8192,  // or may have, which the close of any of its descriptors would drop
-  kOwesSetHandBack = 16384,  // as kOwesHandBack, for another user of an epoll set that it is in
-  kMayBeOnLoan = 32768,      // the guest has given up waiting for the agent, which may still hold it
+  kHasProgramsLocks = 4096,  // or may have, which the close of any of its descriptors would drop
+  kMayBeOnLoan = 8192,       // the guest has given up waiting for the agent, which may still hold it
+  kHasAwaitedPeer = 16384,   // in vain, for its recall. A call that a signal restarts does not wait again
 };
 
 // See process/identity.hpp. Changes under process_lock.
@@ -154,42 +153,27 @@ struct alignas(64) Socket : File {
   Atomic<uint16_t> facts;
   Atomic<uint8_t> news;  // bits of SocketNews
   wire::Reason barrier;  // if not kNone, why it stays on TCP for good. Under process_lock
-  // Its saved bytes have all been read or handed back. Set within the receiving turn, for those who lack it.
-  Atomic<bool> saved_are_gone;
   Socket* next_with_news;
   // Sleepers that watch the kernel's socket alone, so that the ring must not be armed. They hold no
   // reference, so this count outlives the socket.
   Atomic<uint32_t> kernel_waiters;
-  // Slow writes that may sleep in the kernel. No hand-back can be made then, so the ring is not armed either.
-  Atomic<uint32_t> sleeping_writes;
   uint32_t slots_taken_before;  // the process's count of slots, just after it took this one. See joining.cpp
   uint64_t tcp_under_way;       // bytes that slow calls may yet send. Under the sending turn
   int64_t read_at;              // rough_now at the last read that left ring bytes behind
   int64_t written_at;      // the same for a write behind unread bytes, which the ring's stamp does not show
-  uint64_t peer_ended_at;  // `peers_end`, as of when it left its last slot
-  Atomic<SavedBytes*> saved;  // set under process_lock, and dropped under both turns too
-  // 0 unless it is in doubt (lost_bytes.hpp). Then 1 more than tcpi_bytes_acked can be with no later byte.
-  Atomic<uint64_t> doubt;
-  uint64_t answer_at;      // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
+  uint64_t peer_ended_at;  // `time_of_peers_end`, as of when it left its last slot
   uint64_t parked_cookie;  // its SO_COOKIE while it has parked descriptors, or 0. Under process_lock
   // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
   int acceptors_copy;
   uint32_t acceptors;
-  int proof_pipe;                 // a private descriptor (ring_proof.hpp), or -1. Under process_lock
   Atomic<int> error;              // this process's copy of a held error (pending_error.hpp)
   Atomic<uint32_t> taking_steps;  // see MayTakeError
   KernelOptions options;
-  // Held while the guest changes the held options of a socket that has a slot and no saved bytes. It comes
-  // after every other lock and turn.
-  ProcessLock options_lock;
-  // As of taking the slot, or of this process's last change. Changes under process_lock and `options_lock`.
-  HeldOptions programs_options;
   Flow flow;
   Offering offering;
   Holders holders;
   SocketIdentity identity;
   sockaddr_in6 own_name;
-  Atomic<bool> had_room;   // when its hand-back began
   bool is_surely_guarded;  // see guard.hpp. Under process_lock
   Atomic<uint64_t> guard;  // not 0 while the kernel's hook guards it. The hook reads it here
 
@@ -254,7 +238,19 @@ inline Socket* socket_at(long descriptor) {
 
 // Whether the kernel's socket has all the connection's bytes. Another thread may change that at any moment.
 inline bool is_kernels_alone(const Socket& socket) {
-  return socket.slot.load() == nullptr && socket.saved.load() == nullptr;
+  return socket.slot.load() == nullptr;
+}
+
+// Of the slot that the socket has, or has just left.
+inline channel::End& own_end(const Socket& socket) {
+  return socket.mapping->shared->end(socket.slot_index, socket.side);
+}
+inline channel::End& peers_end(const Socket& socket) {
+  return socket.mapping->shared->end(socket.slot_index, 1 - socket.side);
+}
+// Whether a FIN from the peer is its program's own doing, and so no sign of a death.
+inline bool has_peer_announced_end(const Socket& socket) {
+  return peers_end(socket).has_ended.load() != 0 || peers_end(socket).has_left();
 }
 
 // The descriptor for a call that the program made on `given`, which another thread may have closed since. It
@@ -343,6 +339,9 @@ void refresh_path(Socket& socket);
 // The socket's own calls are to use another of its descriptors, or none with -1. A turn's holder may still
 // use the old one.
 void change_descriptor(Socket& socket, int descriptor);
+
+// The socket no longer has its slot.
+void forget_slot(Socket& socket);
 
 // In the child of a fork. Forgets what other threads were doing. The slot, if there is one, stays the
 // parent's alone.

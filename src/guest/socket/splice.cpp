@@ -1,9 +1,6 @@
 #include "guest/socket/splice.hpp"
 
 #include <fcntl.h>
-#include <linux/sock_diag.h>
-#include <linux/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -14,12 +11,10 @@
 #include <utility>
 
 #include "guest/link/session.hpp"
-#include "guest/socket/leaving.hpp"
+#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
-#include "guest/socket/readiness.hpp"
 #include "guest/socket/transfer.hpp"
-#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -128,145 +123,40 @@ class FileSource final : public Transfer {
 };
 
 // Only the kernel can put bytes in a pipe as TCP does, or take them out and keep those that do not fit. So a
-// splice pins its socket, and is made unchanged once the kernel's socket has all the bytes. Until then it
-// must not sleep there, since those may have to be handed back.
-class Pipe final : public Transfer {
+// splice pins its socket, and is then made unchanged.
+class Splice final : public Transfer {
  public:
-  Pipe(Socket& socket, int given, int pipe, size_t length, unsigned splice_flags, bool receiving)
-      : socket_(socket),
-        pipe_(socket, receiving ? socket.in.turn : socket.out.turn, pipe),
-        splice_flags_(splice_flags),
-        receiving_(receiving) {
-    descriptor = given;
+  Splice(const Call& call, long given, size_t length) : call_(call) {
+    descriptor = static_cast<int>(given);
     size = std::min(length, kMostBytes);
-    kernel_only = consumes = goes_in_pieces = true;
+    kernel_only = goes_in_pieces = true;
   }
 
-  long run(void (*try_hand_back)(Socket&)) {
-    if (size == 0) return kPass;
-    if (socket_.barrier == wire::Reason::kNone || !is_kernels_alone(socket_)) {
-      if (!is_valid()) return kPass;
-      {
-        const Locked locked(process_lock);
-        bar_from_rings(socket_, wire::Reason::kSpliced);
-        begin_session();  // or the agent could not say why
-      }
-      if (const long result = is_kernels_alone(socket_) ? 0 : await(); result != 0) return result;
-      if (!receiving_ && poll_now(pipe_.descriptor(), POLLIN) == POLLHUP) return 0;
-      if (!receiving_ && would_wait_for_spare_room()) try_hand_back(socket_);
-      if (receiving_ && !try_to_end_rings_and_save(socket_)) return -ENOMEM;
-      if (receiving_ && wants_kernel_to_splice()) try_hand_back(socket_);
-    }
-    return receiving_ ? receive(socket_, *this) : send(socket_, *this);
-  }
-
-  // Saved bytes go by way of a Unix socket. A write would make packets in some pipes, and fills fewer bytes
-  // into each slot.
-  long move(unsigned char* bytes, size_t count) override {
-    int ends[2] = {-1, -1};
-    {
-      const GuestTakesNumbers taking;
-      if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
-      for (int& end : ends) end = static_cast<int>(taking.move_far(end));
-    }
-    // A pipe with no reader must not kill this holder before the splice is called off.
-    const BlockingSignals blocking(signal_bit(SIGPIPE));
-    SavedBytes& saved = *socket_.saved.load();
-    saved.begin_splice(socket_.descriptor);
-    size_t moved = 0;
-    long result = 0;
-    for (long sent = 0; moved < count && result == sent; moved += std::max(result, 0L)) {
-      sent = sys(SYS_sendto, ends[0], bytes + moved, count - moved, MSG_DONTWAIT, nullptr, 0);
-      result = sent < 0 ? sent : sys(SYS_splice, ends[1], 0, pipe_.descriptor(), 0, sent, SPLICE_F_NONBLOCK);
-      if (result < 0) break;
-    }
-    for (const int end : ends) sys(SYS_close, end);
-    if (moved > 0) return static_cast<long>(moved);
-    saved.call_off_splice(socket_.descriptor);
-    return result == -EAGAIN && may_wait() ? kRestart : result;  // another writer has filled the pipe
-  }
-
-  KernelStep kernel_step(int through, size_t limit, int more_flags) override {
-    const bool must_not_sleep = (more_flags & MSG_DONTWAIT) != 0;
-    if (must_not_sleep && !receiving_ && !socket_.in.nonblocking) limit = sure_room(through);
-    const size_t span = std::min(left(), limit);
-    const int pipe = pipe_.descriptor();
-    return {call_of(SYS_splice, receiving_ ? through : pipe, 0, receiving_ ? pipe : through, 0, span,
-                    splice_flags_ | (must_not_sleep ? SPLICE_F_NONBLOCK : 0)),
-            span};
+  long move(unsigned char* /*ring_bytes*/, size_t /*count*/) override { return -EINVAL; }
+  KernelStep kernel_step(int /*through*/, size_t /*limit*/, int /*more_flags*/) override {
+    return {call_, size};
   }
 
  private:
-  // False if the kernel will refuse the call.
-  bool is_valid() {
-    constexpr unsigned kKnown = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
-    if ((splice_flags_ & ~kKnown) != 0 || sys(SYS_fcntl, pipe_.descriptor(), F_GETPIPE_SZ) <= 0) return false;
-    mode_ = sys(SYS_fcntl, pipe_.descriptor(), F_GETFL);
-    return (mode_ & O_ACCMODE) != (receiving_ ? O_RDONLY : O_WRONLY);
-  }
-
-  [[nodiscard]] bool may_wait() const {
-    return (splice_flags_ & SPLICE_F_NONBLOCK) == 0 && (mode_ & O_NONBLOCK) == 0;
-  }
-
-  // Only the kernel moves bytes and counts them in one step, which matters to a holder that outlives this
-  // one. But a hand-back would raise an event for an epoll watch. It would also wait for a holder that has
-  // the turn, and that one may be stopped.
-  bool wants_kernel_to_splice() {
-    {
-      const Locked locked(process_lock);
-      if (socket_.saved.load() == nullptr || socket_.watches != nullptr ||
-          socket_.holders.census(socket_.descriptor) == Census::kAlone)
-        return false;
-    }
-    const InTurn turn(socket_, socket_.in.turn);
-    SavedBytes* saved = socket_.saved.load();
-    return saved != nullptr && saved->unread_now(socket_.descriptor) > 0 &&
-           !find_mark(socket_.descriptor, wire::kTurnMark) && saved->may_try_hand_back();
-  }
-
-  // The steps stop at two thirds of the send buffer, where the kernel's own call would go on.
-  bool would_wait_for_spare_room() {
-    const int through = socket_.descriptor;
-    if (!has_buffered(socket_) || (sys(SYS_fcntl, through, F_GETFL) & O_NONBLOCK) != 0) return false;
-    uint32_t memory[SK_MEMINFO_WMEM_QUEUED + 1] = {};
-    get_option(through, SOL_SOCKET, SO_MEMINFO, memory);
-    return sure_room(through) == 0 ||
-           memory[SK_MEMINFO_WMEM_QUEUED] + size > memory[SK_MEMINFO_SNDBUF] / 3 * 2;
-  }
-
-  // Returns 0 once the pipe is ready, or the call's result.
-  long await() {
-    const short events = receiving_ ? POLLOUT : POLLIN;
-    for (Deadline never(Deadline::kNever);
-         pipe_.descriptor() >= 0 && poll_now(pipe_.descriptor(), events) == 0;) {
-      if (!may_wait()) return -EAGAIN;
-      is_under_way = true;
-      await_kernel(pipe_.descriptor(), events, never);
-      if (signal_is_held()) return interrupted(never);
-    }
-    if (const size_t queued = receiving_ ? 0 : queued_bytes(pipe_.descriptor(), FIONREAD); queued > 0)
-      size = std::min(size, queued);
-    return 0;
-  }
-
-  // What a blocking socket takes with no wait. One that looks writable has a third of its buffer free, and
-  // half of its limit on unsent bytes.
-  static size_t sure_room(int socket) {
-    if ((poll_now(socket, POLLOUT) & ~POLLERR) == 0) return 0;
-    uint32_t buffer = 0;
-    uint32_t unsent = 0;
-    get_option(socket, SOL_SOCKET, SO_SNDBUF, buffer);
-    get_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
-    return std::min(buffer / 4, unsent != 0 ? (unsent + 1) / 2 : UINT32_MAX);
-  }
-
-  Socket& socket_;
-  OtherFile pipe_;
-  long mode_ = 0;
-  unsigned splice_flags_;
-  bool receiving_;
+  const Call& call_;
 };
+
+// False if the kernel will refuse the call, which then leaves the socket on rings.
+bool pin_for_splice(Socket& socket, long pipe, int wrong_mode, unsigned flags) {
+  constexpr unsigned kKnown = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
+  if (socket.barrier != wire::Reason::kNone && is_kernels_alone(socket)) return true;
+  if ((flags & ~kKnown) != 0 || sys(SYS_fcntl, pipe, F_GETPIPE_SZ) <= 0 ||
+      (sys(SYS_fcntl, pipe, F_GETFL) & O_ACCMODE) == wrong_mode)
+    return false;
+  const bool was_pinned = socket.barrier == wire::Reason::kSpliced;
+  {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSpliced);
+    begin_session();  // or the agent could not say why
+  }
+  if (!was_pinned && wrong_mode == O_RDONLY) give_to_kernel(socket);  // a send recalls its own ring
+  return true;
+}
 
 }  // namespace
 
@@ -279,13 +169,10 @@ long send_file(Socket& socket, const Call& call) {
     bar_from_rings(socket, wire::Reason::kSpliced);
   }
   const bool kernel_only = !is_kernels_alone(socket) && is_for_kernel_only(call.arg[1]);
-  // The kernel's call may sleep on a blocking socket, which must then have no bytes to hand back.
+  // The kernel's own call cannot be told not to sleep, and no step may sleep within a turn.
   if (kernel_only && !(socket.is(State::kRing) && socket.in.nonblocking)) {
-    {
-      const Locked locked(process_lock);
-      bar_from_rings(socket, wire::Reason::kSpliced);
-    }
-    if (has_buffered(socket)) return kHandBackFirst;
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSpliced);
   }
   FileSource source(socket, call);
   source.kernel_only = kernel_only;
@@ -293,21 +180,23 @@ long send_file(Socket& socket, const Call& call) {
   return source.finish() ? result : -EFAULT;
 }
 
-long splice_into_socket(Socket& socket, const Call& call, void (*try_hand_back)(Socket&)) {
-  if (call.arg[1] != 0 || call.arg[3] != 0) return kPass;
-  return Pipe(socket, static_cast<int>(call.arg[2]), static_cast<int>(call.arg[0]), call.arg[4], call.arg[5],
-              false)
-      .run(try_hand_back);
+long splice_into_socket(Socket& socket, const Call& call) {
+  if (call.arg[1] != 0 || call.arg[3] != 0 || call.arg[4] == 0 ||
+      !pin_for_splice(socket, call.arg[0], O_WRONLY, call.arg[5]))
+    return kPass;
+  Splice splice(call, call.arg[2], call.arg[4]);
+  return send(socket, splice);
 }
 
-long splice_from_socket(Socket& socket, const Call& call, void (*try_hand_back)(Socket&)) {
+long splice_from_socket(Socket& socket, const Call& call) {
   const bool spliced = call.number == SYS_splice;
   const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
-  if (has_offset) return kPass;
-  return Pipe(socket, static_cast<int>(call.arg[spliced ? 0 : 1]),
-              static_cast<int>(call.arg[spliced ? 2 : 0]), call.arg[spliced ? 4 : 3],
-              spliced ? call.arg[5] : 0, true)
-      .run(try_hand_back);
+  const size_t length = call.arg[spliced ? 4 : 3];
+  if (has_offset || length == 0 ||
+      !pin_for_splice(socket, call.arg[spliced ? 2 : 0], O_RDONLY, spliced ? call.arg[5] : 0))
+    return kPass;
+  Splice splice(call, call.arg[spliced ? 0 : 1], length);
+  return receive(socket, splice);
 }
 
 }  // namespace nearwire::guest

@@ -10,10 +10,7 @@
 //   kListening    direct  A listener, which carries no bytes.
 //   kRing         ring    It has a slot. Each direction alternates between its ring and TCP by itself
 //                         (protocol/channel/writer.hpp).
-//   kDraining     slow    Both rings are sealed. It keeps the slot until it has read its ring, in place, and
-//                         until the bytes that it wrote are known to be safe (lost_bytes.hpp).
-//   kSaved        slow    It has no slot, and its saved bytes come before the kernel's queue.
-//   kHandingBack  slow    One thread has both turns, and waits for the agent to rebuild the kernel's socket.
+//   kDraining     slow    Both rings are sealed. It keeps the slot until both runs are over (leaving.hpp).
 //
 //   Event         From                  To            When
 //   kOpen         kClosed               kFresh        socket, accept, or a descriptor from elsewhere
@@ -23,16 +20,10 @@
 //   kBar          kFresh, kOffered      kPinned       the socket has a barrier
 //   kDisconnect   kOffered, kPinned     kFresh        connect with AF_UNSPEC
 //   kTakeSlot     kOffered              kRing         the agent has paired it
-//   kBirth        kRing                 kDraining     in the child of a fork, which then forgets the slot
-//                 kOffered              kFresh
-//                 kHandingBack          kSaved
+//   kBirth        kOffered, kRing,      kFresh        in the child of a fork, which has no slot
+//                 kDraining
 //   kSeal         kRing                 kDraining     anything that ends the rings, at either end
-//   kSave         kDraining, kFresh,    kSaved        it has saved bytes, and has left any slot
-//                 kOffered, kPinned
-//   kAskHandBack  kSaved, kFresh,       kHandingBack  its bytes or its error must go to the kernel
-//                 kOffered, kPinned
-//   kHandedBack   kHandingBack          kSaved        that is over, whatever came of it
-//   kEmptied      kDraining, kSaved     kFresh        it has no slot and no saved bytes any more
+//   kEmptied      kDraining             kFresh        it has left its slot
 //   kClose        any                   kClosed
 //
 // A socket with a barrier takes kBar whenever it comes to kFresh.
@@ -74,14 +65,9 @@ constexpr Transition kTransitions[] = {
     {Event::kBar, any_of(kFresh, kOffered), kPinned},
     {Event::kDisconnect, any_of(kOffered, kPinned), kFresh},
     {Event::kTakeSlot, any_of(kOffered), kRing},
-    {Event::kBirth, any_of(kRing), kDraining},
-    {Event::kBirth, any_of(kOffered), kFresh},
-    {Event::kBirth, any_of(kHandingBack), kSaved},
+    {Event::kBirth, any_of(kOffered, kRing, kDraining), kFresh},
     {Event::kSeal, any_of(kRing), kDraining},
-    {Event::kSave, kOnTcp | any_of(kDraining), kSaved},
-    {Event::kAskHandBack, kOnTcp | any_of(kSaved), kHandingBack},
-    {Event::kHandedBack, any_of(kHandingBack), kSaved},
-    {Event::kEmptied, any_of(kDraining, kSaved), kFresh},
+    {Event::kEmptied, any_of(kDraining), kFresh},
     {Event::kClose, ~0U, kClosed},
 };
 

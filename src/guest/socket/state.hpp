@@ -15,8 +15,6 @@ enum class State : uint8_t {
   kListening,
   kRing,  // from here on, the kernel's socket may lack some of the bytes
   kDraining,
-  kSaved,
-  kHandingBack,
 };
 
 enum class Event : uint8_t {
@@ -29,9 +27,6 @@ enum class Event : uint8_t {
   kTakeSlot,
   kBirth,
   kSeal,
-  kSave,
-  kAskHandBack,
-  kHandedBack,
   kEmptied,
   kClose,
 };

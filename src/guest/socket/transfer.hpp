@@ -6,7 +6,6 @@
 #include <span>
 
 #include "guest/socket/joining.hpp"
-#include "guest/socket/rebuilding.hpp"
 
 namespace nearwire::guest {
 
@@ -41,7 +40,7 @@ class Transfer {
   void note_last_bytes(channel::LastBytes& last, size_t end, size_t count) {
     unsigned char room[channel::LastBytes::kMost];
     const std::span bytes(room, std::min(count, sizeof room));
-    if (recall(end - bytes.size(), bytes)) return last.add(bytes);
+    if (look_up(end - bytes.size(), bytes)) return last.add(bytes);
     last = {};
   }
 
@@ -57,18 +56,17 @@ class Transfer {
   int flags = 0;        // MSG_*
   size_t size = 0;
   size_t done = 0;
-  size_t records_at_once = 1;         // up to kMostRecords
-  bool kernel_only = false;           // the call has something that only the kernel can honour
-  bool is_under_way = false;          // the program's call has waited, or has moved an earlier message
+  size_t records_at_once = 1;  // up to kMostRecords
+  bool kernel_only = false;    // the call has something that only the kernel can honour, or is a splice
+  bool is_under_way = false;   // the program's call has waited, or has moved an earlier message
   bool has_control_messages = false;  // of a send
   bool lets_others_in = false;        // between its steps
   bool goes_in_pieces = false;        // the kernel would make a send of each 64 KiB, as for sendfile
-  bool consumes = false;              // `move` cannot be undone, as with a pipe
   bool reads_file = false;            // whose file system may fail with any error, a connection's too
 
  protected:
   // Copies the program's bytes at that position. False if they are not in its memory.
-  virtual bool recall(size_t /*position*/, std::span<unsigned char> /*to*/) { return false; }
+  virtual bool look_up(size_t /*position*/, std::span<unsigned char> /*to*/) { return false; }
 
   // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors
   // `rep movsb` runs at under half speed if its target is 1 to 63 bytes further into a page than its source,
@@ -85,10 +83,6 @@ class Transfer {
   Transfer& operator=(const Transfer&) = default;
   ~Transfer() = default;
 };
-
-// Not a result: the call needs the kernel to have all the socket's unread bytes, and the socket has been
-// barred from rings. The caller has the bytes handed back, and makes the call again.
-inline constexpr long kHandBackFirst = -520;
 
 // The flags of a send that mean nothing to a ring, or that it honours.
 inline constexpr int kRingSendFlags =
@@ -120,22 +114,11 @@ inline bool await_kernel(int descriptor, short events, Deadline& deadline,
   return sleep_in_kernel(descriptor, events, timeout) || timeout < whole;
 }
 
-// Makes a read or a write. A socket that the guest has shut down for lost bytes gets a real reset too, if
-// more of the dead peer's backlog arrives, and the program must not hear of it twice. After a hand-back the
-// kernel's error is the first one, which the guest has given up.
-template <typename Attempt>
-long past_repeated_reset(const Socket& socket, Attempt attempt) {
-  const bool has_heard = socket.has(Fact::kWasReset) && socket.has(Fact::kHasFailed);
-  const long result = attempt();
-  const bool is_repeated = has_heard && result == -ECONNRESET && !was_ever_rebuilt(socket.descriptor);
-  return is_repeated ? attempt() : result;
-}
-
 // Each returns what the system call would, or kRestart. With no lock held.
 long receive(Socket& socket, Transfer& transfer);
 long send(Socket& socket, Transfer& transfer);
 
-// What FIONREAD adds to the kernel's count.
-size_t buffered_bytes(Socket& socket);
+// What FIONREAD is to give.
+size_t unread_bytes(Socket& socket);
 
 }  // namespace nearwire::guest

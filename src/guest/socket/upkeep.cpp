@@ -9,11 +9,9 @@
 #include "guest/link/notices.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/guard.hpp"
-#include "guest/socket/idle_child.hpp"
 #include "guest/socket/joining.hpp"
-#include "guest/socket/keepalive.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
@@ -24,8 +22,8 @@ namespace {
 
 // The kernel makes room for twice what is read in a round trip. Raising SO_RCVLOWAT has it do so with no
 // privilege, leaves its own tuning on, and respects a size that the program has chosen. A read in the kernel
-// would take the raised mark for its own, and so would a forked child. A fork waits for no turn, but ends the
-// ring under process_lock. That is not to be held beside a write in the kernel, which may wait for a page.
+// would take the raised mark for its own, and so would a forked child. A fork waits for no turn, but needs
+// process_lock. That is not to be held beside a write in the kernel, which may wait for a page.
 void grow_receive_buffer(Socket& socket) {
   constexpr uint64_t kUsualRoom = 128 << 10;
   Flow& flow = socket.flow;
@@ -36,7 +34,7 @@ void grow_receive_buffer(Socket& socket) {
   }
   const OnExit unlocked([] { process_lock.unlock(); });
   // An idle child may begin a read at any moment.
-  if (!is_running(socket.in.ring.ring()) || socket.holders.spells_token != 0) return;
+  if (!is_running(socket.in.ring.ring()) || socket.holders.has_relatives()) return;
   int programs = 0;
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, programs) || programs > 1) return;
   set_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wanted));
@@ -66,11 +64,9 @@ bool has_unanswered_probe(int descriptor) {
 void put_keepalive_back(Socket& socket, int64_t now) {
   if (now < socket.flow.keepalive_at) return;
   socket.flow.keepalive_at = Deadline::kNever;
-  if (has_user_timeout(socket)) ask_to_hear_of_stalls(socket);
   int is_on = 0;
   int idle_seconds = 0;
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, is_on) || is_on == 0) return;
-  ask_to_hear_of_stalls(socket);
   get_option(socket.descriptor, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
   const int64_t idle = idle_seconds * kSecond;
   socket.flow.keepalive_at = now + idle / 4;
@@ -106,11 +102,22 @@ bool has_kernel_news(Socket& socket, uint64_t now) {
   const bool has_other_file = cookie_of(socket.descriptor) != socket.identity.cookie;
   if (events == 0 && !has_other_file) return false;
   socket.kernel_news.set();
-  if (!has_other_file) events_of_loss(socket, events);
+  if (!has_other_file) events_after_death(socket, events);
   return true;
 }
 
 }  // namespace
+
+bool needs_kernels_timer(const Socket& socket) {
+  constexpr int64_t kOverdue = 100 * kMillisecond;
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return false;
+  const channel::Ring& outgoing = socket.outgoing(*slot);
+  int timeout = 0;
+  return is_running(outgoing) && has_unread(outgoing) &&
+         rough_now() - rough_time_of(stamp_of(outgoing)) > kOverdue &&
+         get_option(socket.descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) && timeout != 0;
+}
 
 bool keep_up(Socket& socket, TurnLock& held) {
   // Such a socket's stamp lies kHearing early, so that every call comes here.
@@ -136,7 +143,6 @@ bool keep_up(Socket& socket, TurnLock& held) {
     look_for_map_now_and_then(socket, rough_time_of(now));
     end_turn(socket, other);
   }
-  if (is_spell_review_due(socket)) post_news(socket, SocketNews::kUnsettled);
   return has_kernel_news(socket, now) || socket.news.load() != 0 || is_abandoned ||
          (is_wary && socket.descriptor_count > 1);
 }

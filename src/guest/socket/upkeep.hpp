@@ -16,6 +16,10 @@ inline void make_upkeep_due(Socket& socket, uint64_t now) {
   socket.kernel_news.note_upkeep(now - to_ticks(kHearing));
 }
 
+// Ring bytes count as acknowledged, so TCP_USER_TIMEOUT needs bytes in flight to notice a paused peer. The
+// agent recalls a ring that stands still, and this lets a write do so sooner.
+bool needs_kernels_timer(const Socket& socket);
+
 // With a slot and the turn `held`. True if the kernel or the socket has news, and then the caller must handle
 // the notices before it uses a ring.
 [[gnu::cold]] bool keep_up(Socket& socket, TurnLock& held);

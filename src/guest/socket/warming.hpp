@@ -10,7 +10,6 @@ namespace nearwire::guest {
 inline void warm_socket(const Socket& socket) {
   warm_bytes<4 * kLineBytes>(&socket);
   warm(socket.flow);
-  warm_line(&socket.holders.spells_token);
 }
 
 // The lowest free chunks go first, so a quiet channel's message lies at the start of its pool.

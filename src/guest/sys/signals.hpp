@@ -57,7 +57,7 @@ bool is_ignored(int signal);
 
 // From now on the agent's signal (protocol/wire/rousing.hpp) goes to `rousing_handler`. False if it cannot.
 bool listen_for_rousing();
-[[gnu::visibility("hidden")]] inline void (*rousing_handler)(Thread&);
+[[gnu::visibility("hidden")]] inline void (*rousing_handler)(Thread&, bool is_from_relative);
 // For the signal by which the kernel's hook says that a descriptor has been copied or closed unseen.
 [[gnu::visibility("hidden")]] inline void (*unseen_change_handler)(Thread&);
 // For the one by which it turns back an exec, in a child whose birth was not seen.

@@ -76,7 +76,6 @@ struct VforkLoan {
   // The child puts it in process_lock, a set's lock and in each turn, by the very instruction that takes
   // them. It is 0 if other children have all the tags.
   uint8_t tag;
-  bool may_lack_bytes;          // see `hand_back_for_vfork_children`
   bool has_checked_identities;  // see process/identity.hpp for these two
   uint32_t changes_before;
   ParentsLife parent;

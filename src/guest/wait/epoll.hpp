@@ -54,8 +54,6 @@ Controlled control_epoll(EpollSet& set, File* target, const Call& call);
 
 // The socket's unread bytes are to be reported again, as if they had just arrived.
 void repeat_edge(Socket& socket);
-// Likewise its end of file or its error.
-void repeat_end(Socket& socket);
 // The program is about to have the kernel raise an edge, which must not pass for a reset that was shown
 // early.
 void expect_new_edge(Socket& socket);

@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "guest/wait/watches.hpp"
@@ -32,13 +33,6 @@ bool tells_once(int descriptor, const struct stat& file) {
   struct statfs system {};
   return S_ISREG(file.st_mode) && sys(SYS_fstatfs, descriptor, &system) == 0 &&
          (system.f_type == PROC_SUPER_MAGIC || system.f_type == CGROUP2_SUPER_MAGIC);
-}
-
-// Whether a copy of the old watch, if there is one, would miss saved bytes that the new one reports.
-bool asks_anew_for_bytes(const Watch* old, const epoll_event& wanted) {
-  if ((wanted.events & kReadable) == 0) return false;
-  return old == nullptr || old->data != wanted.data.u64 || (wanted.events & kReadable & ~old->events) != 0 ||
-         (old->events & (EPOLLET | EPOLLONESHOT)) != 0;
 }
 
 // Changes one of the guest's watches with no system call, if the kernel's registration may stay as it is.
@@ -86,8 +80,6 @@ class Control {
 
   // Whether the set must still be made mixed, because its socket changed meanwhile.
   [[nodiscard]] bool is_unfinished() const { return is_unfinished_; }
-  // See `serve_other_users`.
-  [[nodiscard]] bool needs_new_watch() const { return needs_new_watch_; }
 
  private:
   Controlled change(bool may_hear) {
@@ -104,7 +96,6 @@ class Control {
       return {result, false};
     set_.kernel_is_due = true;
     if (set_.shared != nullptr) count_change(set_);
-    needs_new_watch_ = asks_anew_for_bytes(old, wanted_);
     if (const Watch* same = target_ == nullptr ? watch_without_target(set_, descriptor_) : nullptr)
       told_once_ = same->tells_once;
     Watch* made = operation_ == EPOLL_CTL_DEL ? nullptr : take_watch();
@@ -155,12 +146,11 @@ class Control {
   const epoll_event& wanted_;
   bool has_news_ = false;
   bool is_unfinished_ = false;
-  bool needs_new_watch_ = false;
   bool told_once_ = false;  // as the watch that it replaces had it
 };
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
-  if (set.shared != nullptr && static_cast<int>(call.arg[1]) == EPOLL_CTL_ADD) before_adding(set, socket);
+  if (!begin_holding(socket)) return {-ENOMEM, false};
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
   const bool is_prepared =
       may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;
@@ -178,7 +168,7 @@ Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const
     const Locked locked(process_lock);
     review_watches_locked(socket);
   }
-  if (set.shared != nullptr) serve_other_users(set, socket, control.needs_new_watch());
+  if (set.shared != nullptr) serve_other_users(set, socket);
   return controlled;
 }
 

@@ -65,10 +65,9 @@ struct alignas(64) EpollSet : File {
   MappingSet mappings;          // * every channel that it listens to
   MappingSet unscanned;         // those of them that are not in `scanned`
   int64_t fins_due_at;
-  uint32_t guests_watches;        // how many
-  uint32_t sleepers_beside;       // see kBeside
-  uint32_t files_that_tell_once;  // how many of its watches are for one
-  uint32_t suspects_removed;  // watches that have gone, of sockets that a hand-back may have shown as closed
+  uint32_t guests_watches;                                              // how many
+  uint32_t sleepers_beside;                                             // see kBeside
+  uint32_t files_that_tell_once;                                        // how many of its watches are for one
   WatchIndex<&Watch::by_data, &Watch::data> by_data;                    // every watch
   WatchIndex<&Watch::by_descriptor, &Watch::descriptor> by_descriptor;  // those with no target
 
@@ -76,11 +75,8 @@ struct alignas(64) EpollSet : File {
   struct {
     uint32_t joined_as;  // its id, or 0 if it has not used the set since the last fork
     uint32_t joins_seen;
-    uint32_t ring_holder;  // another process that may still have unread ring bytes in the set, or 0
-    bool has_reported_holders_edges;
-    bool has_missed_changes;  // from before it joined, and has yet to hand back the bytes that they may
-                              // concern
-    bool differs;             // the kernel's list from the watches. For good
+    bool has_idle_members;  // or may have, since the process is a child that has yet to use it
+    bool differs;           // the kernel's list from the watches. For good
     uint64_t own_changes;
     int64_t has_company_until;  // another user was found, and is not looked for again before this
   } sharing;
@@ -189,10 +185,8 @@ bool has_other_user(EpollSet& set);
 void stop_sharing(EpollSet& set);
 // Chooses again who reports each socket that the guest reports in the set, or in a set within it.
 void review_guests_watches(EpollSet& set);
-// With no lock held. Each gives the socket to the kernel if another process would miss its ring's bytes.
-void before_adding(EpollSet& set, Socket& socket);
-// `needs_new_watch` if a relative's watch from before the change would miss bytes that are now asked for.
-void serve_other_users(EpollSet& set, Socket& socket, bool needs_new_watch);
+// With no lock held. Has the socket's unread bytes recalled if another process would miss them.
+void serve_other_users(EpollSet& set, Socket& socket);
 
 // ---- set_sleep.cpp, for poll. With no lock held
 

@@ -15,8 +15,6 @@ namespace {
 
 // While rings keep a loop busy, the kernel's events wait no longer than this.
 constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
-// Of the sockets whose bytes lie in another process's rings, a wait reports this many.
-constexpr size_t kMostOthersUnread = 256;
 
 bool kernel_is_due(const EpollSet& set, uint64_t now) {
   return set.kernel_is_due || now - set.kernel_asked_at > kKernelInterval || set.unscanned_count > 0;
@@ -35,7 +33,6 @@ class Wait {
     if (received > 0) kernel_.sift(kernel_.array(), received);
     long result = 0;
     uint32_t rounds_cut_short = 0;
-    Moves moves;
     for (Spinner spinner(&deadline_, set_.guests_watches, thread_);; received = 0) {
       if (received == 0 && (result = await_news(spinner)) < 0) break;
       if ((result = report()) != 0) break;
@@ -46,11 +43,7 @@ class Wait {
         handle_agent_notices();
         set_.lock.lock();
       }
-      if (!deadline_.is_immediate() || may_have_more || has_reportable(set_)) continue;
-      if (!moves.may_have_hidden_bytes(false)) break;
-      set_.lock.unlock();
-      moves.catch_up();
-      set_.lock.lock();
+      if (deadline_.is_immediate() && !may_have_more && !has_reportable(set_)) break;
     }
     ++set_.batches;  // what the kernel has said need not hold for a later call
     if (set_.sleepers > 0) hand_over(set_);
@@ -176,31 +169,6 @@ void leave_short_path(const Call& call, Thread& thread) {
   return Wait(set, call, thread, deadline).run(received);
 }
 
-// The first waits of a process on a set in which another has had rings. See sharing.hpp.
-[[gnu::cold, gnu::noinline]] long wait_beside_others_rings(EpollSet& set, const Call& call, Thread& thread,
-                                                           int64_t timeout) {
-  leave_short_path(call, thread);
-  epoll_event listed[kMostOthersUnread];
-  const std::span unread(listed, find_others_unread(set, listed));
-  const bool skips_edges = std::exchange(set.sharing.has_reported_holders_edges, true);
-  const auto is_due = [skips_edges](const epoll_event& each) {
-    return (each.events & kReadable) != 0 && !(skips_edges && (each.events & (EPOLLET | EPOLLONESHOT)) != 0);
-  };
-  long count = wait_with_kernel(call, thread, Deadline(std::ranges::any_of(unread, is_due) ? 0 : timeout), 0);
-  auto* const events = pointer<epoll_event>(call.arg[1]);
-  for (const epoll_event& each : unread) {
-    if (count < 0 || !is_due(each)) continue;
-    const epoll_event event{each.events & kReadable, each.data};
-    const auto is_same = [&event](const epoll_event& other) { return other.data.u64 == event.data.u64; };
-    if (epoll_event* same = std::find_if(events, events + count, is_same); same != events + count) {
-      same->events |= event.events;
-    } else if (count < static_cast<int>(call.arg[2])) {
-      count = copy(events + count, &event, sizeof event) ? count + 1 : -EFAULT;
-    }
-  }
-  return count;
-}
-
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] long ring_epoll_wait(EpollSet& set, const Call& call, Thread& thread) {
@@ -209,10 +177,7 @@ void leave_short_path(const Call& call, Thread& thread) {
   if (thread.owes_wakes) flush_wakes(thread);
   thread.waits.held.is_event_loop = true;
   thread.waits.held.epochs_of_bulk = 0;
-  if (set.shared != nullptr) {
-    use_shared_set(set);
-    if (set.sharing.ring_holder != 0) return wait_beside_others_rings(set, call, thread, timeout);
-  }
+  if (set.shared != nullptr) use_shared_set(set);
   long count = 0;
   const uint64_t now = ticks_now();
   {

@@ -59,7 +59,7 @@ class KernelEvents {
           was_cut_short_ = false;
         ++bells;
       } else {
-        const Absorbed absorbed = absorb(set_, event, set_.suspects_removed != suspects_removed_);
+        const Absorbed absorbed = absorb(set_, event);
         if (absorbed == Absorbed::kNo) entries[kept++] = event;
         if (absorbed == Absorbed::kAsEnd) ++ends;
       }
@@ -140,7 +140,6 @@ class KernelEvents {
     if (room == 0) return set_.kernel_is_due = true, 0;
     const int epoll = set_.descriptor;
     const std::span entries = buffer_.stand_in_for({array(), room}, set_, thread_);
-    suspects_removed_ = set_.suspects_removed;
     if (unlocks) set_.lock.unlock();
     const long received = call_kernel(epoll, entries.data(), entries.size(), timeout);
     if (unlocks) set_.lock.lock();
@@ -162,8 +161,6 @@ class KernelEvents {
   Thread& thread_;
   Precedence precedence_;
   uint32_t count_ = 0;
-  uint32_t suspects_removed_ =
-      0;  // the set's count when the kernel was asked. A direct call does not know it
   bool was_cut_short_ = false;
   bool has_heard_eviction_ = false;  // in this `ask`
   bool may_hide_more_ = false;

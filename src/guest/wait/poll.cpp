@@ -21,7 +21,7 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/link/spin.hpp"
-#include "guest/socket/keepalive.hpp"
+#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/masked_sleep.hpp"
@@ -75,6 +75,13 @@ uint32_t events_of_set(File& set, const PollList::Entry& entry) {
   return wanted != 0 && has_ring_events(as_set(set)) ? wanted : 0;
 }
 
+void hold_for_wait(int descriptor) {
+  File* file = acquire(Kind::kSocket, descriptor);
+  if (file == nullptr) return;
+  begin_holding(static_cast<Socket&>(*file));
+  release(*file);
+}
+
 class Poll {
  public:
   Poll(PollList& list, Deadline& deadline, const void* signal_mask, bool for_select)
@@ -82,7 +89,6 @@ class Poll {
 
   long run() {
     front::this_thread().waits.held.epochs_of_bulk = 0;
-    Moves moves;
     for (Spinner spinner(&deadline_, list_.count);;) {
       handle_agent_notices();
       long ready = survey();
@@ -96,11 +102,7 @@ class Poll {
         }
       }
       if (for_kernel_ > 0 || (ready == 0 && signal_mask_ != nullptr)) ready = ask_kernel(0, nullptr);
-      if (ready >= 0 && moves.may_have_hidden_bytes(ready > 0)) {
-        moves.catch_up();
-      } else if (ready != 0 || deadline_.is_immediate()) {
-        return ready;
-      }
+      if (ready != 0 || deadline_.is_immediate()) return ready;
     }
   }
 
@@ -144,10 +146,13 @@ class Poll {
       return events_of_set(*file, entry);
     }
     auto& socket = static_cast<Socket&>(*file);
+    // A child may poll for no events, to learn which descriptors to close.
+    if (socket.holders.is_idle() && entry.events != 0) hold_for_wait(entry.descriptor);
+    if (socket.is(State::kRing) && slot_is_spent(socket)) lock_and_settle(socket);
     channel::Slot* slot = socket.slot.load();
     if (slot == nullptr) {
       if (list_.count > 1 && socket.watches == nullptr) socket.offering.lane = has_company() ? 0 : lane();
-      return has_buffered(socket) ? kReadable : 0;
+      return 0;
     }
     has_rings_ = true;
     // In this order, since another thread may seal the ring and then move its bytes elsewhere.
@@ -382,7 +387,7 @@ class Poll {
     const uint32_t wanted = list_.entries[own].events;
     const auto is_over = [&] {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
-             socket->slot.load() != slot || is_told_of_stall();
+             socket->slot.load() != slot;
     };
     bool was_interrupted = false;
     {

@@ -3,7 +3,6 @@
 #include <climits>
 
 #include "guest/socket/arrival.hpp"
-#include "guest/socket/progress.hpp"
 #include "guest/socket/warming.hpp"
 #include "guest/wait/watches.hpp"
 
@@ -19,23 +18,13 @@ void move_to_back(Watch& watch, uint64_t ready_at) {
   append(watch, ready_at);
 }
 
-// A mark with no bytes may be a slow reader's. True if it has listed the watch.
-[[gnu::cold, gnu::noinline]] bool note_room(Watch& watch) {
-  if (!has_early_room(static_cast<const Socket&>(*watch.target))) return false;
-  watch.has_edge = true;
-  watch.heard = 0;
-  list(watch);
-  return true;
-}
-
-// Lists the watch if bytes have come since it last had any, or room has. True if it did.
+// Lists the watch if bytes have come since it last had any. True if it did.
 //
 // The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
 // little. A watch that is still listed for bytes that have since been read takes its new place.
 bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
   const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
-  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
-    return (watch.events & kWritable) != 0 && note_room(watch);
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0) return false;
   watch.has_edge = true;
   const uint64_t stamp = stamp_of(incoming);
   if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
@@ -70,6 +59,12 @@ struct Marked {
   [[nodiscard]] const channel::Ring& incoming() const { return slot->ring[mapping->side]; }
 };
 
+// A seal asks this end to recall its own ring.
+[[gnu::noinline]] void note_end_of_run(EpollSet& set, Socket& socket) {
+  set.kernel_is_due = true;
+  if (slot_is_spent(socket)) post_news(socket, SocketNews::kUnsettled);
+}
+
 // Almost all that this costs is cache misses: the slot and the socket, and then the watch and the bytes. So
 // the marked sockets go through each step together, and the misses overlap.
 void list_marked(EpollSet& set, std::span<const Marked> batch, uint64_t now) {
@@ -79,7 +74,7 @@ void list_marked(EpollSet& set, std::span<const Marked> batch, uint64_t now) {
   }
   for (const Marked& marked : batch) {
     // A mark on a ring that is not running says that the kernel has the news, or will have.
-    if (!channel::is_running(marked.incoming())) set.kernel_is_due = true;
+    if (!channel::is_running(marked.incoming())) note_end_of_run(set, *marked.socket);
     Watch* watch = sole_watch(*marked.socket, set);
     if (watch == nullptr) {
       spread_mark(set, *marked.socket, now);
@@ -139,8 +134,8 @@ void review_muting(Watch& watch, const Socket& socket) {
   if (watch.is_muted) review_muting(watch, socket);
   const uint32_t wanted = watch.events & kEventBits;
   const bool is_level = (watch.events & EPOLLET) == 0 && (wanted & kReadable) != 0;
-  // Another holder may have handed saved bytes back since the kernel was asked.
-  if (!watch.has_edge && !(is_level && (has_buffered(socket) || has_any_holder_saved(socket)))) return 0;
+  // A recall may have ended since the kernel was asked.
+  if (!watch.has_edge && !(is_level && (has_buffered(socket) || is_being_recalled(socket)))) return 0;
   const uint32_t heard = std::exchange(watch.heard, 0);
   const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
                               ? amend_events(socket, heard, wanted)
@@ -202,41 +197,6 @@ bool claims(Watch& watch, uint32_t events) {
   return is_origin(watch, events) || (watch.has_twin && !confirm_twin(watch) && is_origin(watch, events));
 }
 
-// For an error or a hang-up that no watch of the guest's has claimed. A hand-back may have caused it, and be
-// over by now. Its watch may have become the kernel's, have gone, or be one of several with this data. So
-// each of those is asked again, and the event stands if it could be true of any. Otherwise this brings it up
-// to date, and returns true if nothing is left of it.
-[[gnu::cold, gnu::noinline]] bool is_outdated(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
-  const auto each_with_data = [&](auto visit) {
-    for (Watch* watch = set.by_data.chain_of(event.data.u64); watch != nullptr; watch = watch->by_data.next) {
-      if (watch->data == event.data.u64) visit(*watch);
-    }
-  };
-  const auto is_suspect = [&](const Watch& watch) {
-    return watch.target != nullptr && watch.target->kind == File::Kind::kSocket &&
-           may_come_from_hand_back(static_cast<const Socket&>(*watch.target), event.events);
-  };
-  bool has_suspect = has_lost_suspect;
-  each_with_data([&](const Watch& watch) { has_suspect |= is_suspect(watch); });
-  if (!has_suspect || has_changed_elsewhere(set)) return false;
-  bool stands = false;
-  uint32_t rest = 0;
-  each_with_data([&](const Watch& watch) {
-    stands |= (watch.events & EPOLLONESHOT) != 0;  // it may have spent its shot
-    if (watch.is_guests && is_suspect(watch)) return;
-    const int descriptor = current_descriptor(watch);
-    const uint32_t now = descriptor >= 0 ? poll_now(descriptor, watch.events & kEventBits) : POLLNVAL;
-    stands |= (now & (kAlwaysReported | POLLNVAL)) != 0;
-    if (is_suspect(watch)) rest |= now;
-  });
-  if (stands) return false;
-  each_with_data([&](Watch& watch) {
-    if (watch.is_guests && is_suspect(watch)) watch.has_edge = true, list(watch);
-  });
-  event.events = rest;
-  return rest == 0;
-}
-
 // When the peer's FIN came at the latest, or 0. The kernel dates the last segment, to a tick of its clock.
 uint64_t time_of_fin(const Socket& socket) {
   constexpr int64_t kLongestTick = 10 * kMillisecond;
@@ -252,7 +212,7 @@ uint64_t time_of_fin(const Socket& socket) {
   const Socket* socket = socket_of(watch);
   if (socket == nullptr) return false;
   channel::Slot* slot = socket->slot.load();
-  uint64_t ended_at = peers_end(*socket);
+  uint64_t ended_at = time_of_peers_end(*socket);
   if (ended_at == 0 && (slot == nullptr || !is_running(socket->incoming(*slot)))) return false;
   if (ended_at == 0 || ended_at == kUnstampedEnd) ended_at = time_of_fin(*socket);
   watch.has_heard_end = ended_at != 0 || slot == nullptr;
@@ -345,15 +305,12 @@ uint64_t time_of_fin(const Socket& socket) {
   return false;
 }
 
-[[gnu::hot]] Absorbed absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect) {
+[[gnu::hot]] Absorbed absorb(EpollSet& set, const epoll_event& event) {
   Watch* found = set.by_data.chain_of(event.data.u64);
   for (; found != nullptr && found->is_guests; found = found->by_data.next) {
     if (found->data == event.data.u64 && claims(*found, event.events)) break;
   }
-  if (found == nullptr || !found->is_guests) {
-    const bool is_void = (event.events & kAlwaysReported) != 0 && is_outdated(set, event, has_lost_suspect);
-    return is_void ? Absorbed::kYes : Absorbed::kNo;
-  }
+  if (found == nullptr || !found->is_guests) return Absorbed::kNo;
   Watch& watch = *found;
   if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return Absorbed::kYes;
   const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);
@@ -385,7 +342,7 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
         channel::Slot* slot = socket.slot.load();
         if (slot == nullptr || !note_arrivals(*watch, socket.incoming(*slot), now)) continue;
       } else {
-        if (news == News::kEdge && (watch->events & kReadable) == 0) continue;
+        if ((watch->events & kReadable) == 0) continue;
         watch->has_edge = true;
       }
       list(*watch);

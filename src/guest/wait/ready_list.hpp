@@ -70,17 +70,14 @@ enum class Absorbed : uint8_t {
   kYes,
   kAsEnd,  // the watch is listed by the time of its peer's end, so the whole list needs sorting
 };
-// Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch. Also
-// takes or corrects one that a hand-back has caused. `has_lost_suspect` says that the watch of such a socket
-// has gone since the kernel was asked.
-Absorbed absorb(EpollSet& set, epoll_event& event, bool has_lost_suspect);
+// Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch.
+Absorbed absorb(EpollSet& set, const epoll_event& event);
 
 // With the file's watches_lock, and no set's.
 
 enum class News : uint8_t {
   kArrivals,  // its ring may have new bytes
   kEdge,      // what it has counts as new
-  kEnd,       // the same, also for a watch that does not ask for bytes
 };
 // Lists the file's watches, in every set and in the sets around those. `awake` needs no waking. `now` is for
 // kArrivals.

@@ -157,9 +157,7 @@ void choose_path(EpollSet& set) {
     if (set.has_process_bell) remove_bell(home_of_bells(set), process_bell());
     set.has_process_bell = false;
   }
-  const bool has_work_for_others =
-      set.shared != nullptr &&
-      (set.sharing.joined_as == 0 || set.sharing.ring_holder != 0 || set.sharing.has_missed_changes);
+  const bool has_work_for_others = set.shared != nullptr && set.sharing.joined_as == 0;
   set_path(set, set.is_mixed || has_work_for_others || bells_are_scarce.load() ? Path::kSet : Path::kDirect);
 }
 
@@ -263,8 +261,7 @@ void evict_misplaced_sleepers() {
 bool may_have_unread_bytes() {
   bool has_any = false;
   for (Socket& socket : sockets) {
-    has_any |= socket.is(State::kDraining) || socket.is(State::kSaved) || socket.is(State::kHandingBack) ||
-               (socket.is(State::kRing) && has_buffered(socket));
+    has_any |= socket.is(State::kDraining) || (socket.is(State::kRing) && has_buffered(socket));
   }
   return has_any;
 }

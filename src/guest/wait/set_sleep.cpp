@@ -29,11 +29,7 @@ bool has_ring_events(EpollSet& set) {
     const Locked locked(process_lock);
     expose(set);
   }
-  if (set.shared != nullptr) {
-    use_shared_set(set);
-    epoll_event unread[1];
-    if (find_others_unread(set, unread) > 0) return true;
-  }
+  if (set.shared != nullptr) use_shared_set(set);
   const Locked locked(set.lock);
   const uint64_t now = ticks_now();
   set.unscanned.for_each([&](Mapping& mapping) { take_marks(set, mapping, now); });

@@ -5,6 +5,7 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
+#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -26,7 +27,6 @@ struct SetUsers {
   // unseen.
   Atomic<uint64_t> changes;
   Atomic<uint32_t> joins;
-  Atomic<uint32_t> ring_user;  // the last user to let a ring run in the set, or 0
   Atomic<uint32_t> ids[1000];  // of the users, from the first on. 0 ends the list
 };
 
@@ -102,23 +102,10 @@ void remove_user(SetUsers& users, uint32_t removed) {
   }
 }
 
-// After this process has been added to the users.
-void note_ring_holder(EpollSet& set) {
-  const uint32_t holder = set.shared->ring_user.load();
-  if (holder != own_id()) set.sharing.ring_holder = holder;
-}
-
-// With process_lock. One that changes a set counts the change, and then looks for other users. This does the
-// two the other way round.
+// With process_lock.
 void join(EpollSet& set) {
   set.sharing.joined_as = own_id();
   add_user(*set.shared, set.sharing.joined_as);
-  note_ring_holder(set);
-  for_each_set([&](const EpollSet& each) {
-    if (each.shared == nullptr || (&each != &set && each.watches == nullptr)) return;
-    set.sharing.has_missed_changes |=
-        (each.shared->changes.load() - each.sharing.own_changes) % SetUsers::kUnseenChange != 0;
-  });
 }
 
 void make_users(EpollSet& set) {
@@ -213,44 +200,22 @@ bool may_be_watched_in(const EpollSet& set, Socket& socket) {
   return false;
 }
 
-// Whether a relative may have a copy of any bytes that the kernel lacks.
-bool may_share_bytes(const Socket& socket) {
-  return !socket.is(State::kRing) && socket.holders.may_be_shared();
-}
-
-// Whether a relative may have changed the socket's registration. True if that cannot be found out.
-bool may_be_in_changed_set(const Socket& socket) {
-  struct stat inode {};
-  bool is_listed = socket.watches != nullptr || sys(SYS_fstat, socket.descriptor, &inode) != 0;
-  const auto match = [&](std::string_view line) {
-    const auto listed = wire::parse_registration(line);
-    is_listed |= listed && listed->inode == inode.st_ino;
-  };
-  const Locked locked(process_lock);
-  for_each_set([&](const EpollSet& set) {
-    if (!is_listed && set.descriptor >= 0 && has_changed_elsewhere(set) && !for_each_registration(set, match))
-      is_listed = true;
-  });
-  return is_listed;
-}
-
-// With no lock held, for saved bytes that another holder has taken.
-void drop_old_copy(Socket& socket, HandBackPatience& /*patience*/) {
-  const InTurn turn(socket, socket.in.turn);
-  const SavedBytes::Turn caught_up(socket.saved.load(), socket.descriptor);
-  post_news(socket, SocketNews::kUnsettled);
-}
-
 // With no lock held.
-template <typename Test>
-void hand_back_sockets(void (*hand_back)(Socket&, HandBackPatience&), Test is_needed) {
-  HandBackPatience patience;
+void give_members_to_kernel(const EpollSet& set) {
+  bool has_unknown_watches = false;
+  {
+    const Locked locked(process_lock);
+    for_each_set([&](EpollSet& each) { has_unknown_watches |= has_changed_elsewhere(each); });
+  }
+  Patience patience;
   for (Socket& socket : sockets) {
-    File* file = socket.kind == File::Kind::kSocket && !kernel_tells_all(socket)
+    File* file = socket.kind == File::Kind::kSocket && (socket.holders.is_idle() || has_buffered(socket))
                      ? acquire(File::Kind::kSocket, socket.descriptor)
                      : nullptr;
     if (file == nullptr) continue;
-    if (is_needed(static_cast<Socket&>(*file))) hand_back(static_cast<Socket&>(*file), patience);
+    if (file == &socket &&
+        ((has_unknown_watches && socket.holders.is_idle()) || may_be_watched_in(set, socket)))
+      give_to_kernel(socket, patience);
     release(*file);
   }
 }
@@ -276,14 +241,10 @@ bool may_be_registered(const Watch& watch) {
   return !for_each_registration(*watch.set, match) || is_listed;
 }
 
-// A user that lets a ring run says so and then looks for others. One that joins does the two the other way
-// round.
 bool has_other_user(EpollSet& set) {
   if (set.shared == nullptr) return false;
   if (set.shared == &unknown_users || rough_now() < set.sharing.has_company_until) return true;
   if (set.sharing.joined_as == 0) join(set);
-  uint32_t ring_user = set.shared->ring_user.load();
-  if (ring_user != set.sharing.joined_as) ring_user = set.shared->ring_user.exchange(set.sharing.joined_as);
   for (Atomic<uint32_t>& entry : set.shared->ids) {
     uint32_t user = entry.load();
     if (user == 0) break;
@@ -292,7 +253,6 @@ bool has_other_user(EpollSet& set) {
     if (reviewed == kHeirs && is_only_reference(set.descriptor)) reviewed = kGone;
     if (reviewed != user) entry.compare_exchange(user, reviewed);
     if (reviewed != kGone) {
-      set.shared->ring_user.store(ring_user);
       set.sharing.has_company_until = rough_now() + kBetweenSearches;
       return true;
     }
@@ -300,58 +260,23 @@ bool has_other_user(EpollSet& set) {
   return false;
 }
 
+// Until this process has joined, its watches are about rings that are its parent's.
 void use_shared_set(EpollSet& set) {
-  if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load() &&
-      !set.sharing.has_missed_changes)
-    return;
-  bool must_hand_back = false;
-  bool has_missed_changes = false;
+  if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load()) return;
+  bool needs_kernel = false;
   {
     const Locked locked(process_lock);
     if (set.shared == nullptr) return;
     if (set.sharing.joined_as == 0) join(set);
     set.sharing.joins_seen = set.shared->joins.load();
     set.sharing.has_company_until = 0;
-    // A child's watches may be about rings that are still its parent's.
-    must_hand_back = set.guests_watches > 0 && (set.sharing.ring_holder != 0 || has_other_user(set));
-    if (must_hand_back) close_rings(set, nullptr);
-    has_missed_changes = std::exchange(set.sharing.has_missed_changes, false);
+    if (set.guests_watches > 0 && has_other_user(set)) close_rings(set, nullptr);
     choose_path(set);
     listen_for_seals();
+    needs_kernel = std::exchange(set.sharing.has_idle_members, false) || has_other_user(set);
   }
-  if (must_hand_back)
-    hand_back_sockets(set_help.hand_back_watched,
-                      [&](Socket& socket) { return may_be_watched_in(set, socket); });
-  if (has_missed_changes)
-    hand_back_sockets(set_help.hand_back, [](Socket& socket) {
-      return may_share_bytes(socket) && has_buffered(socket) && may_be_in_changed_set(socket);
-    });
-  // A user that has come and gone may have handed bytes back, and then spent or removed their registration.
-  hand_back_sockets(drop_old_copy, [](Socket& socket) {
-    return socket.is(State::kSaved) && socket.watches != nullptr && !has_buffered(socket);
-  });
-  handle_agent_notices();  // which gives the old watches to the kernel
-}
-
-size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {
-  const uint32_t holder = set.sharing.ring_holder;
-  if (holder == 0) return 0;
-  const int file = is_alive(holder) ? set_help.end_holders_rings(set.descriptor, holder) : -1;
-  const long bytes = file >= 0 ? sys(SYS_pread64, file, unread.data(), unread.size_bytes(), 0) : 0;
-  if (file >= 0) sys(SYS_close, file);
-  if (bytes > 0) return bytes / sizeof(epoll_event);
-  const Locked locked(process_lock);
-  set.sharing.ring_holder = 0;
-  choose_path(set);
-  return 0;
-}
-
-bool is_in_set_that_survives_exec(Socket& socket) {
-  const Locked watched(socket.watches_lock);
-  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
-    if (sys(SYS_fcntl, watch->set->descriptor, F_GETFD) == 0) return true;
-  }
-  return false;
+  if (needs_kernel) give_members_to_kernel(set);
+  handle_agent_notices();  // which gives the old watches to the kernel, even if the other user has gone
 }
 
 void check_registrations(Socket& socket) {
@@ -373,26 +298,15 @@ void check_registrations(Socket& socket) {
   });
 }
 
-// A hand-back makes the socket look closed for a moment, and another user would have no watch to hide that.
-void before_adding(EpollSet& set, Socket& socket) {
-  if (kernel_tells_all(socket) || !has_buffered(socket)) return;
-  if (const Locked locked(process_lock); !has_other_user(set)) return;
-  HandBackPatience patience;
-  set_help.hand_back(socket, patience);
-}
-
-// A relative has no watch for the change. One that has yet to use the set sees to that when it does.
-void serve_other_users(EpollSet& set, Socket& socket, bool needs_new_watch) {
-  if (kernel_tells_all(socket) || !has_buffered(socket)) return;
+void serve_other_users(EpollSet& set, Socket& socket) {
+  if (!has_buffered(socket)) return;
   bool is_unheard = false;
   {
     const Locked locked(process_lock);
-    is_unheard = may_share_bytes(socket) && (has_other_user(set) || is_used_elsewhere(set));
     const Locked watched(socket.watches_lock);
-    is_unheard = is_unheard || is_used_elsewhere(socket);
+    is_unheard = has_other_user(set) || is_used_elsewhere(socket);
   }
-  if (HandBackPatience patience; is_unheard)
-    (needs_new_watch ? set_help.hand_back : set_help.hand_back_watched)(socket, patience);
+  if (is_unheard) give_to_kernel(socket);
 }
 
 void review_guests_watches(EpollSet& set) {
@@ -414,8 +328,6 @@ void sets_before_fork() {
     make_users(set);
     const bool is_in_use = set.is_mixed || *channel::single_threaded == 0;
     if (is_in_use && set.sharing.joined_as == 0) join(set);
-    if (!set.mappings.empty() && set.shared->ring_user.load() == 0)
-      set.shared->ring_user.store(set.sharing.joined_as);
     choose_path(set);
   });
   // The child must not inherit a list half changed. Nested sets lock in an order of their own, hence the
@@ -451,7 +363,8 @@ void sets_after_fork_in_child() {
     if (set.kind != File::Kind::kEpoll) continue;
     set.users.store(set.descriptor_count > 0 ? 1 : 0);
     set.sleepers = set.sleepers_inside = set.sleepers_beside = 0;
-    set.sharing.joined_as = set.sharing.ring_holder = 0;
+    set.sharing.joined_as = 0;
+    set.sharing.has_idle_members = true;
     stop_listening(set, false);
     if (set.descriptor >= 0) choose_path(set);
   }
@@ -460,7 +373,6 @@ void sets_after_fork_in_child() {
 void lend_set(EpollSet& set, void (*visit)(File&)) {
   expose(set);
   lend_set_in_vfork_child(set);
-  note_ring_holder(set);
   close_rings(set, visit);
 }
 

@@ -7,42 +7,17 @@
 // descriptor. If it ends first, its children may have the set, and no ring runs there until the kernel's hook
 // shows that nobody else has it.
 //
-// A new user has the agent seal the rings that another process has in the set. It reports their unread bytes
-// itself, until that process has read them or handed them back.
+// A new user has the rings ended of each socket in the set that it holds. The agent recalls any other's bytes
+// once they have stood still.
 //
-// One process's watches know nothing of another's epoll_ctl. So a new user that has missed any hands back the
-// saved bytes that it shares. And once the other users have gone, the watches are compared with the kernel's
-// list. If they differ, no socket that another process has ever held takes a ring again.
+// One process's watches know nothing of another's epoll_ctl. So once the other users have gone, the watches
+// are compared with the kernel's list. If they differ, no socket that another process has ever held takes a
+// ring again.
 #pragma once
 
-#include <sys/epoll.h>
-
-#include <span>
-
-#include "guest/socket/rebuilding.hpp"
 #include "guest/wait/epoll.hpp"
 
 namespace nearwire::guest {
-
-// What this folder needs of the one above it, which fills it in when the guest starts. With no lock held.
-struct SetHelp {
-  // Ends the socket's rings, and puts its unread bytes in the kernel's queue. A failure resets the
-  // connection.
-  void (*hand_back)(Socket& socket, HandBackPatience& patience);
-  // The same if each relative that holds it has a watch, so that a failure need not cost the connection.
-  void (*hand_back_watched)(Socket& socket, HandBackPatience& patience);
-  // Seals the rings that the process `holder` has in the set, without its help. Returns a file with an
-  // epoll_event for each registration whose ring has bytes unread, or -1.
-  int (*end_holders_rings)(int set, uint32_t holder);
-};
-[[gnu::visibility("hidden")]] inline SetHelp set_help;
-
-// With no lock held.
-
-// Fills `unread` with the registrations whose bytes lie in the rings of the set's last user, and returns how
-// many.
-size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread);
-bool is_in_set_that_survives_exec(Socket& socket);
 
 // These need process_lock.
 

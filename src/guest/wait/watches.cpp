@@ -3,7 +3,7 @@
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
@@ -88,8 +88,6 @@ void part_from_target(Watch& watch) {
   unlist(watch);
   keep_ring_shut(watch, false);
   note_hearing(watch, false);
-  if (const Socket* socket = socket_of(watch); socket != nullptr && may_come_from_hand_back(*socket, POLLHUP))
-    ++watch.set->suspects_removed;
   watch.set->by_data.remove(watch);
   if (std::exchange(watch.is_guests, false)) --watch.set->guests_watches;
   watch.target = nullptr;
@@ -101,8 +99,7 @@ bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
   return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
 }
 
-// A one-shot that waited for a connect or for room may never be armed again. While it has yet to fire, the
-// kernel would report a hand-back to it as a hang-up.
+// A one-shot that waited for a connect or for room may never be armed again.
 bool is_spent(const Watch& watch, const Socket& socket) {
   return watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0 && socket.slot.load() != nullptr &&
          (poll_now(socket.descriptor, watch.events & kWritable) & kWritable) != 0;
@@ -204,7 +201,8 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool owes_edge = was_guests && watch.has_edge && is_edge_triggered(watch) &&
                          ((watch.events & EPOLLEXCLUSIVE) != 0 || !is_named(watch));
   // Only the ready list can put its peer's end before other sockets' later bytes.
-  const bool owes_end = was_guests && (watch.has_heard_end ? watch.has_edge : peers_end(socket) != 0) &&
+  const bool owes_end = was_guests &&
+                        (watch.has_heard_end ? watch.has_edge : time_of_peers_end(socket) != 0) &&
                         watch.set->shared == nullptr && watch.set->has_process_bell;
   make_guests(watch,
               (hears || knows_more || hides_errors || owes_edge || owes_end) && watch.shot != Shot::kUnknown);
@@ -305,10 +303,9 @@ void look_for_missed_fins(EpollSet& set) {
     if (!would_miss_fin(watch)) return;
     set.may_miss_fins = true;
     Socket& socket = *socket_of(watch);
-    channel::Slot* slot = socket.slot.load();
-    if (slot == nullptr || !has_unread(socket.outgoing(*slot))) return;
+    if (!has_bytes_at_stake(socket)) return;
     if (const uint32_t events = poll_now(socket.descriptor, POLLRDHUP); (events & POLLRDHUP) != 0)
-      events_of_loss(socket, events);
+      events_after_death(socket, events);
   });
 }
 
@@ -359,11 +356,6 @@ void repeat_edge(Socket& socket) {
   if (socket.watches == nullptr || !has_buffered(socket)) return;
   const Locked watched(socket.watches_lock);
   spread(socket, News::kEdge);
-}
-
-void repeat_end(Socket& socket) {
-  const Locked watched(socket.watches_lock);
-  spread(socket, News::kEnd);
 }
 
 void expect_new_edge(Socket& socket) {

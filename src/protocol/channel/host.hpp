@@ -1,7 +1,7 @@
 // What the agent does to a channel. None of it waits for a guest or trusts what it reads.
 #pragma once
 
-#include "protocol/channel/layout.hpp"
+#include "protocol/channel/reader.hpp"
 
 namespace nearwire::channel {
 
@@ -21,19 +21,26 @@ inline bool reclaim_chunks(Channel& channel, uint32_t block, uint64_t granted) {
 template <typename Layout>
 uint32_t slots_ever_given(Layout& channel) {
   uint32_t slots = 0;
-  while (slots < kSlots && channel.tenancy(slots, 0).cookie != 0) ++slots;
+  while (slots < kSlots && channel.end(slots, 0).cookie != 0) ++slots;
   return slots;
 }
 
 inline bool slot_is_vacated(const Channel& channel, uint32_t slot) {
-  return (channel.tenancy(slot, 0).state.load() & channel.tenancy(slot, 1).state.load() & Tenancy::kLeft) !=
-         0;
+  return channel.end(slot, 0).has_left() && channel.end(slot, 1).has_left();
 }
 
-// Prepares a new or vacated slot, apart from its tenancies' descriptors and cookies.
-inline void reset_slot(Channel& channel, uint32_t slot) {
+// Prepares a new or vacated slot, apart from what names its ends' sockets.
+inline void reset_slot(const View& view, uint32_t slot) {
+  Channel& channel = *view.channel;
+  for (Ring& ring : channel.slots[slot].ring) free_unread(view, ring);  // if both ends left at once
   channel.slots[slot] = Slot{};
-  for (uint32_t side = 0; side < 2; ++side) channel.tenancy(slot, side).state.store(0);
+  for (uint32_t side = 0; side < 2; ++side) {
+    End& end = channel.end(slot, side);
+    for (auto* flag : {&end.run_word, &end.is_borrowed, &end.awaits_room, &end.has_dialled,
+                       &end.always_resets, &end.has_ended, &end.taken_error})
+      flag->store_release(0);
+    end.hold.store(Hold::kGranted);
+  }
 }
 
 // Ends a ring for good, and returns how many of its bytes are unread. Guests seal with this too.

@@ -10,11 +10,12 @@
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
+#include "protocol/channel/end.hpp"
 
 namespace nearwire::channel {
 
 // Raising this ends every running program's rings at the upgrade. Use Channel::features wherever that serves.
-inline constexpr uint32_t kLayoutVersion = 5;
+inline constexpr uint32_t kLayoutVersion = 6;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";
@@ -66,7 +67,7 @@ struct RecordHeader {
 
 // One direction of one connection. Counts of TCP bytes are modulo 2^32, which is more than TCP ever holds.
 struct Ring {
-  // In `consumed`: the position never moves again, because a holder has copied the unread bytes elsewhere.
+  // In `consumed`: the unread bytes are being recalled, and are not to be read here (recall.hpp).
   static constexpr uint32_t kFrozen = kPositionMask + 1;
   // In `sleeping`: set instead of clearing the word once the ring is sealed. It stops a sleeper that is on
   // its way into the kernel, and leaves the sleeper's request standing for anyone else who can wake it.
@@ -80,7 +81,7 @@ struct Ring {
   Atomic<uint32_t> sleeping;   // a futex. The reader makes it other than 0; whoever clears it wakes all on it
 };
 
-// These three believe the shared words, which can mislead only about this one connection.
+// These four believe the shared words, which can mislead only about this one connection.
 
 inline uint32_t unread_in(const Ring& ring) {
   const uint32_t consumed = ring.consumed.load();  // first, so that it cannot have passed the tail
@@ -89,6 +90,10 @@ inline uint32_t unread_in(const Ring& ring) {
 
 inline bool has_unread(const Ring& ring) {
   return unread_in(ring) != 0;
+}
+
+inline bool is_frozen(const Ring& ring) {
+  return (ring.consumed.load() & Ring::kFrozen) != 0;
 }
 
 // The ring is armed, and its direction has nothing on TCP.
@@ -102,56 +107,6 @@ struct alignas(64) Slot {
   Ring ring[2];
 };
 
-// One end's hold on a slot, away from the data path. The agent reuses a slot once both ends have left.
-struct Tenancy {
-  static constexpr uint32_t kAttached = 1;  // guest: this end uses the slot
-  static constexpr uint32_t kLeft = 2;      // guest: it never touches the slot again, or declined it
-  // A process that dies on unread ring bytes must send a reset, and after a migration only its own kernel
-  // can. So when the agent seals a ring with unread bytes, it sets linger {1,0} on the reader's socket, and
-  // SO_OOBINLINE (guest/socket/held_options.hpp). It first sets kLingerBegun, and gives up if kLeft was
-  // already there. It sets kLingerDone in either case. A guest that finds kLingerBegun at the end waits for
-  // kLingerDone, and puts the program's values back.
-  static constexpr uint32_t kLingerBegun = 4;
-  static constexpr uint32_t kLingerDone = 8;
-  static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
-  // Guest: it has read its sealed ring. It waits for kLingerDone only so long, so an agent that is late
-  // undoes its own change.
-  static constexpr uint32_t kDrained = 64;
-  // Guest: it has set that linger itself, and keeps it until its ring has been read.
-  static constexpr uint32_t kAnswersForUnread = 128;
-  // Guest: it has sealed the rings itself, so the end of its session does not show that it is dead.
-  static constexpr uint32_t kOutlivedRings = 512;
-  // The other end's guest, never after kAnswersForUnread: the last byte of this end's frozen ring does not
-  // count, and comes over TCP instead (freezing.hpp).
-  static constexpr uint32_t kLastByteIsTaken = 1024;
-  // Guest: it may be taking the other end's last byte, and nobody else may write until it has sent that.
-  static constexpr uint32_t kIsResending = 2048;
-  static constexpr uint32_t kHasDialled = 4096;  // guest, with kAttached: this end began the connection
-  // Guest: a forked child can read this end's ring, even if the process dies (guest/socket/idle_child.hpp).
-  static constexpr uint32_t kHasIdleChild = 8192;
-  static constexpr uint32_t kChildHasWoken = 16384;  // that child: it may have written over TCP
-  // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
-  static constexpr uint32_t kLingerWanted = 1 << 15;
-  // The idle child: it has yet to leave the slot, and it may be resending (guest/socket/last_byte.hpp).
-  static constexpr uint32_t kChildIsWaking = 1 << 24;
-  static constexpr uint32_t kChildIsResending = 1 << 25;
-  // Its parent: it is writing over TCP, and anything at all may follow the ring from now on.
-  static constexpr uint32_t kParentIsWriting = 1 << 26;
-  static constexpr uint32_t kChildIsBarred = 1 << 27;
-  // Guest: it is making a call that a hand-back would swallow, so no taker may get its unread bytes yet.
-  static constexpr uint32_t kIsInCall = 1 << 28;
-  // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
-  static constexpr uint32_t kAwaitsRoom = 256;
-  static constexpr uint32_t kHasEnded = 1 << 30;  // guest: it has set `ended_at`
-
-  Atomic<uint32_t> state;
-  Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
-  uint64_t cookie;             // SO_COOKIE of the socket. Set by the agent
-  uint16_t ports[2];           // agent: the socket's own port and its peer's
-  Atomic<uint32_t> ended_at;   // guest: when it closed or shut down. It only orders the peer's events
-  uint64_t proof;              // agent: lets its successor check that an agent wrote the rest
-};
-
 // How one side learns which of its rings have news, by reading a single cache line.
 struct alignas(64) Doorbell {
   Atomic<uint64_t> wanted;              // a sleeper sets it; the writer who clears it rings that side's bell
@@ -159,12 +114,16 @@ struct alignas(64) Doorbell {
 };
 
 struct Header {
-  static constexpr uint32_t kSealed = 1;  // agent: every ring is sealed, and no slot is given out again
+  // Agent: every ring is sealed, and no slot is given out again. The memory may be parted from then on. So
+  // each ring that has unread bytes and a living writer is frozen first.
+  static constexpr uint32_t kSealed = 1;
   // Agent, before or with kSealed: that side's process is dead, so what it has not read it never will.
   static constexpr uint32_t died(int side) { return 2U << side; }
   // Agent: set until both sides have mapped the channel, and so before it gives out any slot. No successor
   // adopts such a channel. A guest may still meet one in a dead agent's Grant, where it carries nothing.
   static constexpr uint32_t kDisabled = 8;
+  // Agent, before it resets any connection for that: a side's VM has crashed, so its death is no clean end.
+  static constexpr uint32_t kCrashed = 16;
 
   uint32_t layout_version;
   Atomic<uint32_t> state;
@@ -211,41 +170,33 @@ struct Channel {
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
-  // Each side: what it can do beyond release 0.5.0, set before it sends Mapped. A spare bit or word of this
-  // layout gets a meaning only between sides that both have that feature. Unknown features are ignored.
+  // Each side: what it can do beyond this layout's first release, set before it sends Mapped. A spare bit or
+  // word of this layout gets a meaning only between sides that both have that feature. Unknown features are
+  // ignored.
   uint32_t features[2];
   // Between two kernels: that side's bell has been rung for a futex sleeper, and it has yet to look at them
   // all.
   Atomic<uint32_t> is_relay_due[2];
-  Atomic<uint32_t> has_keepalive[2];  // each side: it wants to hear when the other leaves its bytes unread
+  // Each side: its process holds a POSIX lock on its bell. At a death the kernel drops that before it closes
+  // any socket.
+  Atomic<uint32_t> has_locked_bell[2];
   Doorbell doorbell[2];
   Demand demand;
   Grants grants;
-  Tenancy early_tenancies[kEarlySlots][2];
+  End early_ends[kEarlySlots][2];
   Slot slots[kSlots];
-  Tenancy later_tenancies[kSlots - kEarlySlots][2];
+  End later_ends[kSlots - kEarlySlots][2];
   alignas(4096) unsigned char pool[kChunks][kChunkBytes];
 
-  [[nodiscard]] Tenancy& tenancy(uint32_t slot, uint32_t side) {
-    return slot < kEarlySlots ? early_tenancies[slot][side] : later_tenancies[slot - kEarlySlots][side];
+  [[nodiscard]] End& end(uint32_t slot, uint32_t side) {
+    return slot < kEarlySlots ? early_ends[slot][side] : later_ends[slot - kEarlySlots][side];
   }
-  [[nodiscard]] const Tenancy& tenancy(uint32_t slot, uint32_t side) const {
-    return const_cast<Channel*>(this)->tenancy(slot, side);
+  [[nodiscard]] const End& end(uint32_t slot, uint32_t side) const {
+    return const_cast<Channel*>(this)->end(slot, side);
   }
 };
 
-inline bool has_reset_on_close(uint32_t tenancy) {
-  return (tenancy & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
-}
-
-// Whether the bytes that `side` wrote to its sealed ring are read, or their loss would bring a reset.
-inline bool are_sent_bytes_safe(const Channel& channel, uint32_t slot, uint32_t side) {
-  const uint32_t reader = channel.tenancy(slot, 1 - side).state.load();
-  return (reader & (Tenancy::kLeft | Tenancy::kAnswersForUnread)) != 0 || has_reset_on_close(reader) ||
-         !has_unread(channel.slots[slot].ring[1 - side]);
-}
-
-static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(Tenancy) == 32);
+static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(End) == 40);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
 static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);
 

@@ -3,9 +3,8 @@
 // Records are chained from newest to oldest, so that a writer never touches one after its commit and the
 // reader can free each as soon as it is read. `collect` walks the new ones and chains them the other way.
 //
-// A read counts when a compare-and-swap moves `Ring::consumed`, after its bytes have been copied. So once the
-// ring is sealed, anyone can stop it there and copy the rest (freezing.hpp). The Reader alone frees chunks,
-// and only those that lie before `consumed`.
+// A read counts when a compare-and-swap moves `Ring::consumed`, after its bytes have been copied. So a recall
+// can stop the ring at any moment, and send the rest (recall.hpp).
 #pragma once
 
 #include <algorithm>
@@ -16,18 +15,42 @@
 namespace nearwire::channel {
 
 // Results of a read that are no counts.
-inline constexpr long kOvertaken = -1;  // another holder has moved the position: nothing was read, try again
+inline constexpr long kOvertaken = -1;  // the ring has been frozen, and nothing was read
 inline constexpr long kNonsense = -2;   // the ring cannot be believed
 
 // Reads a record's header once. Its length is 0 unless the record lies wholly in one mapped block.
 inline RecordHeader checked_header(const View& view, uint32_t chunk) {
   if (chunk / kChunksPerBlock >= view.mapped_blocks.load()) return {};
   step();
-  const uint64_t word = *reinterpret_cast<const volatile uint64_t*>(record_at(*view.channel, chunk));
+  const uint64_t word =
+      __atomic_load_n(reinterpret_cast<const uint64_t*>(record_at(*view.channel, chunk)), __ATOMIC_RELAXED);
   const auto header = __builtin_bit_cast(RecordHeader, word);
   if (chunk * kChunkBytes % kBlockBytes + header.length > kMaxRecordBytes) [[unlikely]]
     return {};
   return header;
+}
+
+// Calls `visit(chunk, length, used)` for each record that has `used` of a ring's last `count` bytes, from the
+// newest on. False if the chain does not hold them.
+template <typename Visit>
+bool for_each_last_record(const View& view, Tail tail, uint32_t count, Visit&& visit) {
+  for (uint32_t chunk = tail.newest(), records = 0; count > 0; ++records) {
+    const RecordHeader header = checked_header(view, chunk);
+    if (header.length == 0 || records == kChunks) return false;
+    const uint32_t used = std::min<uint32_t>(header.length, count);
+    visit(std::exchange(chunk, header.previous), header.length, used);
+    count -= used;
+  }
+  return true;
+}
+
+// For a ring that nobody is writing, reading or recalling. It leaves the ring empty, and not frozen.
+inline void free_unread(const View& view, Ring& ring) {
+  const Tail tail{ring.tail.load()};
+  const uint32_t count = distance(ring.consumed.exchange(tail.written()), tail.written());
+  for_each_last_record(view, tail, count, [&](uint32_t chunk, uint32_t length, uint32_t /*used*/) {
+    give_back(*view.channel, {chunk, chunks_for(length)});
+  });
 }
 
 // Both lines at once, before the header gives the length.
@@ -45,13 +68,13 @@ class Reader {
   [[nodiscard]] View& view() const { return *view_; }
   [[nodiscard]] Ring& ring() const { return *ring_; }
 
-  // Takes note of new records, and of what other holders have read. False if the ring holds nonsense.
+  // Takes note of new records. False if the ring holds nonsense.
   [[nodiscard]] bool collect() {
     const uint32_t consumed = ring_->consumed.load() & kPositionMask;
     const Tail tail{ring_->tail.load()};
     if (tail.written() != collected_ && !chain(tail)) return false;
     // Readiness is judged by the shared position, and a forged one would keep the socket readable for ever.
-    return consumed == consumed_ || (tail.sealed() && catch_up(consumed));
+    return consumed == consumed_;
   }
 
   // Collected, and not yet read.
@@ -97,10 +120,18 @@ class Reader {
     return length;
   }
 
-  // Frees every collected record, and leaves the shared position where it is. The ring must be sealed, and is
-  // not to be read again.
-  void discard() {
-    if (unread() > 0) pass(unread());
+  // For a frozen ring whose run is over. Its bytes come over TCP.
+  void skip_recalled() {
+    collected_ = consumed_ = Tail{ring_->tail.load()}.written();
+    free_unread(*view_, *ring_);
+  }
+
+  // For a frozen ring whose writer has died, after `sent` of the collected bytes had come over TCP. The rest
+  // are then read here. False for nonsense.
+  [[nodiscard]] bool thaw(uint32_t sent) {
+    if (sent > unread() || (sent > 0 && !pass(sent))) return false;
+    ring_->consumed.store(consumed_);
+    return true;
   }
 
   // `taken` is all that this end has taken from TCP; no kernel read may be under way.
@@ -144,13 +175,13 @@ class Reader {
     uint16_t offset = 0;
   };
 
-  [[nodiscard]] volatile uint16_t& next_of(uint32_t chunk) const {
+  [[nodiscard]] uint16_t* next_of(uint32_t chunk) const {
     step();
-    return reinterpret_cast<volatile RecordHeader*>(record_at(*view_->channel, chunk))->next;
+    return &reinterpret_cast<RecordHeader*>(record_at(*view_->channel, chunk))->next;
   }
 
   [[nodiscard]] Place after(Place at) const {
-    const uint16_t next = next_of(at.chunk);
+    const uint16_t next = __atomic_load_n(next_of(at.chunk), __ATOMIC_RELAXED);
     return {next, checked_header(*view_, next).length, 0};
   }
 
@@ -165,12 +196,13 @@ class Reader {
       missing -= header.length;
       const uint32_t later = std::exchange(chunk, header.previous);
       header = checked_header(*view_, chunk);
-      if (header.length != 0) next_of(chunk) = static_cast<uint16_t>(later);
+      if (header.length != 0)
+        __atomic_store_n(next_of(chunk), static_cast<uint16_t>(later), __ATOMIC_RELAXED);
     }
     if (unread() == 0) {
       head_ = {static_cast<uint16_t>(chunk), header.length, 0};
     } else {
-      next_of(newest_) = static_cast<uint16_t>(chunk);
+      __atomic_store_n(next_of(newest_), static_cast<uint16_t>(chunk), __ATOMIC_RELAXED);
     }
     newest_ = static_cast<uint16_t>(tail.newest());
     collected_ = tail.written();
@@ -194,10 +226,6 @@ class Reader {
     }
     head_.offset = static_cast<uint16_t>(count);
     return true;
-  }
-
-  [[gnu::noinline]] bool catch_up(uint32_t consumed) {
-    return distance(consumed_, consumed) <= unread() && pass(distance(consumed_, consumed));
   }
 
   View* view_ = nullptr;

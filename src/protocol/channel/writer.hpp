@@ -2,9 +2,10 @@
 //
 // Ring bytes always come before the kernel's queue. The reader arms the ring with the number of bytes it has
 // taken from TCP. The writer adds to the ring only while it is armed with exactly the number that it has
-// sent, so nothing is left on TCP for the new bytes to overtake. The writer may turn to TCP at any moment:
-// the numbers then differ, and the ring stays closed until the reader has caught up. Before any kernel read
-// the reader disarms, which succeeds only if it has seen every record.
+// sent, so nothing is left on TCP for the new bytes to overtake. The writer may turn to TCP at any moment, if
+// it first recalls the unread bytes (recall.hpp). The numbers then differ, and the ring stays closed until
+// the reader has caught up. Before any kernel read the reader disarms, which succeeds only if it has seen
+// every record.
 //
 // Arming, disarming, sealing and writing all change the tail word, a write by compare-and-swap after its
 // bytes are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.

@@ -98,16 +98,13 @@ struct Mailbox {
   static constexpr uint32_t kHungUp = 4;     // the session is over, and an agent may be there for the next
   static constexpr uint32_t kGrowth = 8;     // a channel would grow if the process mapped more of it
   static constexpr uint32_t kArrivals = 16;  // `arrivals` has marks
-  static constexpr uint32_t kStalls = 32;    // a reader of its bytes stands still (Channel::has_keepalive)
-  // With kStalls: rings with unread bytes are sealed because the network is silent, and their channel soon
-  // is.
-  static constexpr uint32_t kBlocked = 64;
   // The guest's notices to itself, which no agent sets or reads.
-  static constexpr uint32_t kSocketNews = 1 << 8;     // a socket has posted news
-  static constexpr uint32_t kAgentGone = 1 << 9;      // a message found the session closed
-  static constexpr uint32_t kOffersLost = 1 << 10;    // a session has ended, and its offers with it
-  static constexpr uint32_t kRecordsLost = 1 << 11;   // the memfd is new
-  static constexpr uint32_t kSessionStuck = 1 << 12;  // the process must leave its channels and its session
+  static constexpr uint32_t kSocketNews = 1 << 8;      // a socket has posted news
+  static constexpr uint32_t kAgentGone = 1 << 9;       // a message found the session closed
+  static constexpr uint32_t kOffersLost = 1 << 10;     // a session has ended, and its offers with it
+  static constexpr uint32_t kRecordsLost = 1 << 11;    // the memfd is new
+  static constexpr uint32_t kSessionStuck = 1 << 12;   // the process must leave its channels and its session
+  static constexpr uint32_t kRelativeWaits = 1 << 13;  // for some socket's rings to end
 
   static constexpr uint64_t kAgentFeatures = 0;
 

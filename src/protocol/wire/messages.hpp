@@ -1,5 +1,4 @@
-// What a guest and its host's agent say to each other. The guest never waits for an answer, except on
-// the connections that it makes for HandBack and Taken.
+// What a guest and its host's agent say to each other. The guest never waits for an answer.
 //
 // A process connects (SOCK_SEQPACKET) to the abstract address kAgentAddress in its own network namespace, and
 // sends Hello. That begins a session, which ends when either closes the socket. A guest closes it only by
@@ -14,9 +13,9 @@
 //   <- Attach     to both. An end that no longer wants the slot marks it left; the other end offers again.
 //
 // After each message the agent sets Mailbox::kMessages. It does not wake the guest, which looks at its next
-// call. To seal a channel, the agent seals every ring it gave out, sees to linger (channel::Tenancy), sets
-// Header::kSealed, wakes the futex sleepers of every such ring, and then for each side sets Mailbox::kSeals
-// and rings the process's bell.
+// call. To seal a channel, the agent seals every ring it gave out, recalls each run (channel/recall.hpp),
+// sets Header::kSealed, wakes the futex sleepers of every such ring, and then for each side sets
+// Mailbox::kSeals and rings the process's bell.
 //
 // A bell is an unconnected Unix datagram socket, shut down for reading. It is always readable, and is watched
 // edge-triggered. Ringing it is shutdown(SHUT_RD) again: that wakes the watchers, queues nothing, and, unlike
@@ -38,12 +37,10 @@ namespace nearwire::wire {
 
 // Raising this sends every running program to TCP at the upgrade. Do so only for a change that the rules
 // above cannot express.
-inline constexpr uint32_t kVersion = 6;
+inline constexpr uint32_t kVersion = 7;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
-// Where the agent takes hand-backs from a VM that has departed. The first address is then for its next host.
-inline constexpr char kPartingAddress[] = "nearwire-parting";
 
 // A process with more peers than this reaches the rest over TCP.
 inline constexpr uint32_t kMostChannels = 1024;
@@ -53,20 +50,18 @@ enum class Type : uint32_t {
   kOffer,
   kMapped,
   kGrow,
-  kHandBack,
+  kRecall,
   kGrant,
   kAttach,
   kRefuse,
-  kHandedBack,
-  kUnread,
-  kTaken,
-  kChallenge,
+  kRecallSocket,
+  kChallenge = 12,
   kWiden,
   kFar,
   kProbe,
 };
 
-// Sent first, by a guest that cannot see that the other end is root, or is about to send a socket. The agent
+// Sent first, by a guest that cannot see that the other end is root. The agent
 // sends it back with the guest's own process id as its SCM_CREDENTIALS. The kernel allows that only to an
 // administrator of a PID namespace that contains the guest. What follows is then the connection's first
 // message.
@@ -179,23 +174,18 @@ struct Grow {
   uint64_t channel;
 };
 
-// The sender's socket in this slot is about to spill into TCP, and its send buffer is smaller than TCP's
-// would have grown by now. The guest may set no more than net.core.wmem_max, so the agent sets it, unless the
-// program has chosen a size.
-//
-// With `receive_buffer`, it is that buffer which is to have `bytes`, if it still has that size. A slow reader
-// lends it room, and takes the room back.
+// The sender's socket in this slot needs a larger send buffer, for its ring or because TCP's would have grown
+// by now. The guest may set no more than net.core.wmem_max, so the agent sets it, unless the program has
+// chosen a size.
 struct Widen {
   static constexpr uint32_t kMostBytes = 4 << 20;  // the default of net.ipv4.tcp_wmem
-  static constexpr uint32_t kMostToReceive = 36
-                                             << 20;  // the largest default of tcp_rmem, and a ring in packets
 
   Type type = Type::kWiden;
   uint16_t side;
   uint16_t slot;
   uint64_t channel;
   uint32_t bytes;
-  uint32_t receive_buffer = 0;
+  uint32_t unused = 0;
 };
 
 // The sender has dialled the connection in this slot, and has not both sent and heard within
@@ -208,59 +198,23 @@ struct Probe {
   uint64_t channel;
 };
 
-// The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent
-// sees to that end's linger (channel::Tenancy). `side` is the sender's. A guest with no
-// session sends it as the only message on a connection of its own.
-struct Unread {
-  // As `slot`, from a guest whose earlier messages may have found no room.
-  static constexpr uint16_t kEverySlot = 0xffff;
+// The next two ask the agent to seal a slot, recall both its runs, and wake both its ends. Each may also be
+// the only message on a connection of its own, with no Hello. Neither has an answer.
 
-  Type type = Type::kUnread;
+// From one of the slot's own guests. `side` is the sender's, which sees to its own run.
+struct Recall {
+  Type type = Type::kRecall;
   uint16_t side;
   uint16_t slot;
   uint64_t channel;
 };
 
-// The only message on a connection of its own, with no Hello. Carries two descriptors: a TCP socket, and a
-// memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
-// positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
-//
-// The socket's stamp (positions.hpp) tells the guest what became of the request, with or without an answer.
-struct HandBack {
-  // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
-  static constexpr int32_t kGrowFile = -1;
-  // As `number`, where marks are refused: the agent begins only while the connection is open.
-  static constexpr uint32_t kUnmarked = 0;
-  // This message has a version of its own, since guests and agents of different releases must agree on it.
-  static constexpr uint32_t kVersion = 3;
-
-  Type type = Type::kHandBack;
-  uint32_t wire_version = kVersion;
-  int32_t error = 0;  // if not 0, the connection is over, and the socket is to report this errno
-  // The agent begins only while the socket has a kWantedMark (marks.hpp) with this number.
-  uint32_t number = kUnmarked;
-};
-
-// From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.
-// Carries that socket and the holder's pidfd. The agent seals the channels of each process that has it as
-// `descriptor`, and answers with HandedBack, which carries a memfd with the bytes that are unread in the
-// ring. The error is ESRCH if the holder has let go of the socket or its memory meanwhile.
-//
-// A process that waits on an epoll set sends the set in place of a socket. The agent then seals the rings of
-// the holder's sockets in that set, and the memfd has an epoll_event for each registration whose socket has
-// unread ring bytes.
-struct Taken {
-  Type type = Type::kTaken;
-  int32_t descriptor;
-};
-
-// `error` is 0 or an errno.
-struct HandedBack {
-  // As `error`, with a taker's memfd: nothing shows yet that the bytes which that end has sent are safe.
-  static constexpr int32_t kSentAreInDoubt = -1;
-
-  Type type = Type::kHandedBack;
-  int32_t error;
+// From any other holder of one of the two sockets, in that socket's VM. The agent then removes the socket's
+// kRingsMark (marks.hpp).
+struct RecallSocket {
+  Type type = Type::kRecallSocket;
+  uint32_t unused = 0;
+  uint64_t cookie;  // SO_COOKIE
 };
 
 }  // namespace nearwire::wire

@@ -14,6 +14,9 @@ inline constexpr int kRousingSignal = 33;
 // As si_int, with the si_code SI_QUEUE.
 inline constexpr int kRousingValue = 0x4e57'5201;
 
+// As the call, with no instruction: a forked relative waits for the rings of a socket that the two share.
+inline constexpr int kFromRelative = -1;
+
 // What the kernel had made of the interrupted call. Programs never see these.
 enum Restart : int {
   kIfHandlerAsks = 512,    // ERESTARTSYS

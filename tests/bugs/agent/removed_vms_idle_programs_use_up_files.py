@@ -50,11 +50,9 @@ def case(rig):
         until(lambda: files() - before < PROGRAMS / 2, 3)
         kept.append(files() - before)
         doors.append(has_door())
-    programs.kill()
-    is_free = until(lambda: not has_door(), 10)
-    print(f"expected: under {PROGRAMS // 2} more files after the removal and after a reload, and a door until the end")
-    print(f"came:     {kept} more files, doors {doors}, and the agent has {'' if is_free else 'not '}let go")
-    return max(kept) < PROGRAMS / 2 and (CONTROL or all(doors)) and is_free
+    print(f"expected: under {PROGRAMS // 2} more files after the removal and after a reload, and no door")
+    print(f"came:     {kept} more files, doors {doors}")
+    return max(kept) < PROGRAMS / 2 and not any(doors)
 
 
 main(case)

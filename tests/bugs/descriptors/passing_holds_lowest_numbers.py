@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While one thread passes a socket that has unread ring bytes with the agent away, another thread's new descriptor can skip the lowest free number.
-# Harm: results
-# Rank: 70
-# Why: Moving a socket to a higher number would drop the process's locks on it.
+# Status: fixed
 """With the agent frozen, a thread passes a socket that has unread ring bytes, and is stopped in the send. Another thread's new
 descriptors skip a free number.
 

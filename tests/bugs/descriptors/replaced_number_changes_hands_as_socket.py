@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 """An unseen `dup2` puts a pipe in the place of a socket with unread ring bytes. However much later the number goes to a command or
-is passed, the guest treats it as the socket, and the new holder gets a wrapper in place of the pipe. If a copy of the socket
-changes hands instead, the guest tries to hand its bytes back to the pipe.
+is passed, the new holder must get the pipe. If a copy of the socket changes hands instead, that must have its bytes, and the
+pipe none of them.
 
 Control: the `dup2` goes through libc.
 """

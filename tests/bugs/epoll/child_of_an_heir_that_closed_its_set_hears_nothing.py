@@ -13,7 +13,7 @@ HEIR = """
 import os, select
 if not os.fork():
     input()
-    print(len(select.epoll.fromfd({0}).poll(3)), flush=True)
+    print(len(select.epoll.fromfd({0}).poll(0)), flush=True)
     os._exit(0)
 {1} and os.close({0})
 print("ready", flush=True)

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A forked child that has closed a socket hears nothing of its unread ring bytes, if the parent adds it to their epoll set afterwards.
+# Fault: A forked child that has closed a socket hears of its unread ring bytes up to 2 s late, if the parent adds it to their epoll set afterwards.
 # Harm: delay
 # Rank: 91
-# Why: The hand-back is left to the child, which no longer has the socket.
+# Why: Nobody asks for the recall, so the bytes wait until the agent finds that they stand still.
 """A parent forks on unread ring bytes, and then adds that socket to their epoll set. The child closes its copy of the socket and
-waits on the set. It gets no event while the parent leaves the set alone.
+waits on the set. It gets no event until the agent recalls the ring.
 
 `control` has the child keep its copy.
 """
@@ -22,7 +22,7 @@ def count_childs_events(c, closes):
         os.read(gate, 1)
         if closes:
             c.close()
-        os._exit(len(loop.poll(2)))
+        os._exit(len(loop.poll(0)))
     loop.register(c, select.EPOLLIN), os.write(opener, b"x")
     return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: With no agent, a connection with unread ring bytes is reset if one of two processes that use an epoll set adds it anew, changes its `data`, or arms its edge or one-shot again.
-# Harm: reset
-# Rank: 70
-# Why: The other process has no watch for the change, and could wait for ever for bytes that the kernel lacks.
+# Status: fixed
 """With no agent, a server's forked child takes a connection out of their epoll set and adds it again. It is reset.
 
 `control` leaves the agent running.

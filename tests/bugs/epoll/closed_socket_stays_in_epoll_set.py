@@ -2,13 +2,14 @@
 # Status: fixed
 """epoll reports a socket that the program has closed, because the agent has borrowed it just then.
 
-A client has 200 connections with unread ring bytes in an epoll set, and has never forked or duplicated one. Its VM
-begins to migrate, so the agent borrows each socket for a moment. strace holds the agent in such a loan.
+A client has 200 connections in an epoll set, and has never forked or duplicated one. Its last bytes are unread in their
+rings. Its VM begins to migrate, so the agent borrows each socket for a recall. strace holds the agent in such a loan.
 The client closes every connection, the server closes its ends, and the client's empty set reports an event.
 
 `control` lets the agent go on before the closes.
 """
 
+import glob
 import json
 import os
 import signal
@@ -23,9 +24,9 @@ COUNT = 200
 
 def links_of(pid):
     links = set()
-    for name in os.listdir(f"/proc/{pid}/fd"):
+    for name in glob.glob(f"/proc/{pid}/task/*/fd/*"):
         try:
-            links.add(os.readlink(f"/proc/{pid}/fd/{name}"))
+            links.add(os.readlink(name))
         except OSError:
             pass
     return links
@@ -75,9 +76,10 @@ def main():
     client("loop = select.epoll()\nfor c in every: loop.register(c, select.EPOLLIN)\n0")
     sockets = set(client("[f'socket:[{os.fstat(c.fileno()).st_ino}]' for c in every]"))
     for _ in range(12):
-        server.tell("for _ in range(30):\n for c in every: c.send(c.recv(1))\nfor c in every: c.send(b'u')\n0")
+        server.tell("for _ in range(30):\n for c in every: c.send(c.recv(1))\n0")
         client("for _ in range(30):\n for c in every: c.send(b'x')\n for c in every: c.recv(1)\n time.sleep(.005)\n0")
         server.hear()
+        client("for c in every: c.send(b'u')\n0")
         worker = json.loads(nw("status", "--json"))["hosts"][0]["worker_pid"]
         supervisor = int(Path(f"/proc/{worker}/stat").read_text().rpartition(") ")[2].split()[1])
         stop(supervisor)  # or it would replace the worker
@@ -88,7 +90,7 @@ def main():
         let_go(tracer)
         os.kill(supervisor, signal.SIGCONT)
         nw("lab", "migrate", "vm0", "host0")
-        client("for c in every: c.recv(1)\n0")
+        server("for c in every: c.recv(1)\n0")
     else:
         raise NotSetUp("the agent was never seen with a socket")
     if CONTROL:

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A process that is passed an inherited epoll set by a program outside Nearwire hears nothing of ring bytes there.
+# Fault: A process that is passed an inherited epoll set by a program outside Nearwire hears of ring bytes there up to 2 s late.
 # Harm: delay
 # Rank: 92
 # Why: Nothing tells who holds an epoll set.
 """A server's epoll set goes through exec to a program outside Nearwire, which passes it to another process, closes it and
-lives on. The other waits on the set, and never hears of a new connection's ring bytes.
+lives on. The other waits on the set, and does not hear of a new connection's ring bytes until the agent recalls them.
 
 Control: the program keeps the set.
 """
@@ -18,7 +18,7 @@ from scenarios.heirs import client, hears_of_new_connection, outsider  # noqa: F
 OLDER = """
 import select, socket
 loop = select.epoll.fromfd(socket.recv_fds(socket.socket(fileno={0}), 1, 1)[1][0])
-print("ready", flush=True), input(), print(len(loop.poll(3)), flush=True)
+print("ready", flush=True), input(), print(len(loop.poll(0)), flush=True)
 """
 HEIR = """
 import os, socket

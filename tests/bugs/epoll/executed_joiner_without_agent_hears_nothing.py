@@ -3,7 +3,7 @@
 # Fault: With no agent, a program that gets an epoll set through `exec` can hear nothing of unread ring bytes there.
 # Harm: delay
 # Rank: 90
-# Why: The next program holds the unread bytes, and the set that it inherited reports only the kernel's.
+# Why: Only the writer and the agent can recall the ring, and that writer is idle.
 """With the agent frozen, a parent forks on unread ring bytes, and adds that socket to their epoll set. The child executes a program
 under Nearwire, which keeps both and waits on the set. It hears of neither the bytes nor an error.
 

@@ -15,7 +15,7 @@ import sys
 from rig.ends import ADDRESS, LISTENER, PLAIN, PORT, chat, meet, outside, run
 
 
-WAITER = "import select; print('ready', flush=True); input(); print(len(select.epoll.fromfd(%d).poll(3)))"
+WAITER = "import select; print('ready', flush=True); input(); print(len(select.epoll.fromfd(%d).poll(0)))"
 
 
 def server(s, trigger):

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: With no agent, a connection with unread ring bytes is reset if a command inherits both the socket and an epoll set that watches it.
-# Harm: reset
-# Rank: 35
-# Why: A command that has both could wait for ever for bytes that the kernel lacks.
+# Status: fixed
 """With no agent, a server runs a command that inherits both its epoll set and its connection. That is reset.
 
 `control` leaves the agent running.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """With the agent frozen, a parent forks on two connections' unread ring bytes, and adds one of them to their epoll set. The child's
-wait must tell of that one, if only by an error, and the other must keep its bytes.
+wait must tell of that one, if only by an error, and the other must keep its bytes. The writer waits for its answers.
 
 `control` leaves the agent running.
 """
@@ -29,6 +29,7 @@ def main():
         need_ring_bytes(b)
     if not CONTROL:
         nw("lab", "pause", "host0")
+    a("background(lambda: select.select([other, added], [], []))\n0")
     verdict = b("childs_verdict(added, other)")
     print("the child", ["is right", "has no event", "lost the other", "has no event, and lost the other"][verdict])
     return verdict != 0

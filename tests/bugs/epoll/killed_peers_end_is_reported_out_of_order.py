@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-# Status: fixed
+# Status: open
+# Fault: `epoll_wait` can report a killed peer's end after another connection's later ring bytes.
+# Harm: results
+# Rank: 60
+# Why: A peer that is killed in a run sends a reset, which is not dated as its FIN was.
 """One connection ends, and another then gets ring bytes. The kernel reports the end first. Here the bytes come first, if the
 peer was killed, and also in a wait that takes one event.
 
@@ -11,7 +15,7 @@ import time
 from rig.commands import until
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 
-CLOSE_WAIT = "08"
+ESTABLISHED = "01"
 
 
 def first_event(is_killed, room):
@@ -22,7 +26,7 @@ def first_event(is_killed, room):
     reader("e = select.epoll(); e.register(first, select.EPOLLIN); e.register(c, select.EPOLLIN)\ne.poll(0)")
     ending.kill() if is_killed else ending("c.close()")
     table = f"/proc/{reader.p.pid}/net/tcp"
-    until(lambda: any((row[3], row[9]) == (CLOSE_WAIT, str(inode)) for row in map(str.split, open(table))), 60, "the FIN")
+    until(lambda: all((row[3], row[9]) != (ESTABLISHED, str(inode)) for row in map(str.split, open(table))), 60, "the end")
     time.sleep(0.5)
     writer("c.send(b'!')")
     need_ring_bytes(reader)

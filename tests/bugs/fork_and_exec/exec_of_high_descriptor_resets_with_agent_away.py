@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """A program executes a reader with ring bytes unread at descriptor 1500, while the agent is frozen.
+The writer waits for an answer. `idle_writers_bytes_wait_for_agent` has one that does not.
 
 Control: the descriptor is 1000.
 """
@@ -24,6 +25,7 @@ def main():
     writer("c.send(b'unread')")
     need_ring_bytes(holder)
     nw("lab", "pause", "host0")
+    writer("background(lambda: c.recv(1))\n0")
     came = holder(f"os.execv(sys.executable, [sys.executable, '-c', {READER!r}])")
     nw("lab", "resume", "host0")
     print(f"expected: unread\ncame:     {came}")

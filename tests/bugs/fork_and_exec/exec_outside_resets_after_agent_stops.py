@@ -1,13 +1,9 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After the agent has stopped, a program outside Nearwire that inherits a socket with unread ring bytes gets `ECONNRESET`.
-# Harm: reset
-# Rank: 20
-"""After an orderly stop of the agent, exec of a program outside Nearwire resets the connection.
+# Status: fixed
+"""After an orderly stop of the agent, exec of a program outside Nearwire reset the connection.
 
 The reader has 1,000 unread ring bytes when the agent gets SIGINT. A second later it executes a program
-with an empty environment, which stalls for 5 s and then reads ECONNRESET. The control leaves the agent
-running.
+with an empty environment, which must read them. The control leaves the agent running.
 """
 
 import os

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: At its limit of address space, a process with unread ring bytes gets `ENOMEM` from `fork`.
-# Harm: results
-# Rank: 67
-# Why: The unread bytes need a copy that the child can see, and no child may map the pool.
+# Status: fixed
 """A process at its limit of address space forks while it has unread ring bytes, and gets ENOMEM.
 
 Control: no bytes are unread.

@@ -8,26 +8,27 @@ later, up to the child's next system call. `control` has no kill.
 import itertools
 import os
 import signal
+import struct
 from pathlib import Path
 
 import tracing
 from scenarios.kills import SPAWN, connect_with_bytes_unread
 from rig.pair import CONTROL, End, connect, run
 
-FILE_CONTROL, SET_LOCK, INTACT_MARK = 72, 6, (1 << 62) + (16 << 41)
+FILE_CONTROL, SET_LASTING_LOCK, RINGS_MARK = 72, 37, (1 << 62) + (9 << 41)
 
 
 def kill_in_leaving(parent, instructions):
     """False if the child has got past its next system call."""
 
-    def clears_intact_mark(call, _, command, lock, *rest):
-        if (call, command) != (FILE_CONTROL, SET_LOCK):
+    def clears_rings_mark(call, _, command, lock, *rest):
+        if (call, command) != (FILE_CONTROL, SET_LASTING_LOCK):
             return False
         with open(f"/proc/{parent.p.pid}/mem", "rb") as memory:
-            return os.pread(memory.fileno(), 8, lock + 8) == INTACT_MARK.to_bytes(8, "little")
+            return os.pread(memory.fileno(), 16, lock + 8) == struct.pack("qq", RINGS_MARK, 2)
 
-    child = tracing.stop_vfork_child(parent.p.pid, lambda: parent.tell(SPAWN), clears_intact_mark)
-    tracing.run_to_call(child, clears_intact_mark)
+    child = tracing.stop_vfork_child(parent.p.pid, lambda: parent.tell(SPAWN), clears_rings_mark)
+    tracing.run_to_call(child, clears_rings_mark)
     calls = set()
     for _ in range(instructions):
         tracing.ptrace(tracing.STEP, child, 0, 0), tracing.wait_for(child)

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 # Status: fixed
-"""With the agent away, a vfork child takes a socket through exec, and so sends its ring's last byte over TCP. It is
-killed just before or after that send. The byte is lost, and the parent hangs. `control` kills it at the exec.
+"""With the agent away, a vfork child takes a socket through exec, and so recalls its ring. It is killed just before or
+after that send. No byte may be lost or repeated, and the parent must not hang. `control` kills it at the exec.
 """
 
 import tracing
 from rig.pair import CONTROL, End, connect, need_ring_bytes, nw, run
 
-SENDTO, EXECVE = 44, 59
+SENDMSG, EXECVE = 46, 59
 
 
 def main():
@@ -20,9 +20,9 @@ def main():
     heard = []
     for stops_left, (writer, reader) in enumerate(pairs):
 
-        def is_wanted(call, _, __, size, *rest):
+        def is_wanted(call, *arguments):
             nonlocal stops_left
-            stops_left -= (call, size) == (SENDTO, 1)
+            stops_left -= call == SENDMSG
             return call == EXECVE if CONTROL else stops_left < 0
 
         tracing.kill_vfork_child(writer.p.pid, lambda: writer.tell("subprocess.call('true', stdin=c)"), is_wanted)

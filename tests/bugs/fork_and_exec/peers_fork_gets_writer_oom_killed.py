@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A client's bursts have grown a channel's pool, for which the agent has paid. The busy server forks a child that sleeps, and
-empties the pool for that. It must not free the pages, since the client's next writes would make them again at its own cost.
-A client near its memory limit was killed for that.
-
+"""A client's bursts have grown a channel's pool, for which the agent has paid. The busy server forks a child that sleeps.
+That must not free the pages, since the client's next writes would make them again at its own cost. A client near its
+memory limit was killed for that. Nor may the child map the pool, with its old bytes.
 `control` has no fork.
 """
 
@@ -11,7 +10,7 @@ import os
 from pathlib import Path
 
 from rig.pair import CONTROL, End, connect, run, warm
-from rig.verdict import Missed, need
+from rig.verdict import need
 
 BURST = 450_000
 
@@ -33,11 +32,10 @@ def main():
         if (before := 512 * os.fstat(channel.fileno()).st_blocks) > BURST:
             break
     need(before > BURST, "the pool did not grow")
-    if not CONTROL and not channels_of(server("os.fork() or time.sleep(99)")):
-        raise Missed("the child did not inherit the channel")
-    after, has_old_bytes = 512 * os.fstat(channel.fileno()).st_blocks, not CONTROL and b"S" * 8 in channel.read()
-    print(f"the channel had {before} bytes of memory, and then {after}. The child could read old bytes: {has_old_bytes}")
-    return after < BURST // 4 or has_old_bytes
+    inherited = [] if CONTROL else channels_of(server("os.fork() or time.sleep(99)"))
+    after = 512 * os.fstat(channel.fileno()).st_blocks
+    print(f"the channel had {before} bytes of memory, and then {after}. The child maps {len(inherited)} parts of it")
+    return after < BURST // 4 or bool(inherited)
 
 
 run(main)

@@ -15,7 +15,7 @@ import time
 import tracing
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 
-MMAP, SOCKET = 9, 41
+POLL = 7
 
 
 def close_when_told(c, told):
@@ -36,13 +36,10 @@ def main():
     server("later = socket.socket(); later.set_inheritable(True); c.set_inheritable(True)\n0")
     told = server("told, tell = os.pipe(); close_when_told(c, told)\ntell")
     tell = os.open(f"/proc/{server.p.pid}/fd/{told}", os.O_WRONLY)
-    has_saved = False
 
     def is_wanted(call, *arguments):
-        """Just before the hand-back, when the child holds no lock."""
-        nonlocal has_saved
-        has_saved |= call == MMAP
-        return has_saved and call == SOCKET
+        """Its look at the socket just before the recall, when it holds no lock."""
+        return call == POLL
 
     child = tracing.stop_vfork_child(server.p.pid, lambda: server.tell("spawn_reader(c)"), is_wanted)
     CONTROL or os.write(tell, b"!")

@@ -2,7 +2,7 @@
 # Status: fixed
 """A child splices unread ring bytes into a pipe with no reader, and dies of SIGPIPE. It has moved none, yet its parent gets a reset.
 
-The socket is in an epoll set, so the splice makes no hand-back. In the control the child ignores SIGPIPE.
+The socket is in an epoll set. In the control the child ignores SIGPIPE.
 """
 
 from rig.c_client import run

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 """A busy server has an idle child, and its client has not read its last words. With the agent frozen, the server passes the socket on,
-and so sends its last byte again over TCP. It loses its core just before that, and the child wakes. The child must not take
-its parent for dead, and send the byte too.
+and so recalls its ring. It loses its core just before the send, and the child wakes. The child must not take
+its parent for dead, and send the bytes too, or reset the connection.
 
 In `control` the child wakes afterwards.
 """
@@ -13,7 +13,7 @@ import tracing
 from rig.commands import until
 from rig.pair import CONTROL, End, connect, has_ring_bytes, need_ring_bytes, nw, run, warm, warm_onto_rings
 
-SENDTO = 44
+SENDMSG = 46
 
 
 def fork_asker(c):
@@ -34,14 +34,15 @@ def main():
     warm_onto_rings(server, client)
     server("c.send(b'words')")
     need_ring_bytes(client)
+    number = server("c.fileno()")
     nw("lab", "pause", "host0")
     tracing.seize(server.p.pid)
     server.tell("socket.send_fds(ends[0], [b'!'], [c.fileno()])")
-    tracing.run_to_call(server.p.pid, lambda call, *words: (call, words[2]) == (SENDTO, 1))
+    tracing.run_to_call(server.p.pid, lambda call, descriptor, *rest: (call, descriptor) == (SENDMSG, number))
     CONTROL and (tracing.let_go(server.p.pid), server.is_silent(20))
     with open(f"/proc/{server.p.pid}/fd/{tell}", "w") as child:
         child.write("!")
-    until(lambda: not has_ring_bytes(client), 2)  # for a byte that must not come yet
+    until(lambda: not has_ring_bytes(client), 2)  # for bytes that must not come yet
     tracing.let_go(server.p.pid)
     server.hear(), server("os.wait()")
     nw("lab", "resume", "host0")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""The state folder has stalled, and the worker is killed in the middle of a hand-back. The connection then fails.
+"""The state folder has stalled, and the worker is killed in the middle of a recall. Each byte must still come once.
 
 `control` leaves the folder alone.
 """
@@ -9,7 +9,7 @@ import ctypes
 import os
 
 from rig.pair import CONTROL, background, run, slow_page
-from scenarios.worker_kills import does_a_kill_cost_a_connection, pass_and_kill, state_folder  # noqa: F401
+from scenarios.worker_kills import does_a_kill_cost_a_connection, pass_and_read, state_folder  # noqa: F401
 
 LIST_FOLDER = 217
 

@@ -1,19 +1,14 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A hand-back fails, and the agent is held up between saying so and dropping the connection. The socket has a zero-copy
-completion that it has yet to collect. Its read must fail, and gives the bytes that follow the lost ones.
+"""The agent's recall fails. The reader's socket has a zero-copy completion that it has yet to collect. Its read must give
+the recalled bytes or fail, and never give the bytes that follow them, or an end of file.
 
 `control` collects the completion first.
 """
 
-import subprocess
-
 from rig.commands import until
-from rig.lab import status
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run, warm_onto_rings
-from rig.verdict import Missed, need
-
-FAILED = 3
+from scenarios.held_recall import HeldRecall
 
 
 def main():
@@ -23,22 +18,14 @@ def main():
     warm_onto_rings(reader, writer)
     until(lambda: reader("p = select.poll(); p.register(c, 0)\np.poll(0)"), 60, "the completion")
     CONTROL and reader("c.recvmsg(1, 200, socket.MSG_ERRQUEUE)\n0")
-    writer("c.send(b'first')")
-    need_ring_bytes(reader)
-    writer("c.setsockopt(1, 60, 1)\nc.send(b'second', 0x4000000)")
-    worker, inode = status()["worker_pid"], reader("os.fstat(c.fileno()).st_ino")
-    faults = ["-e", "inject=connect:error=EIO", "-e", "inject=utimensat:signal=STOP:when=2"]
-    command = ["strace", "-f", "-o/dev/null", "-P", f"socket:[{inode}]", *faults, f"-p{worker}"]
-    tracer = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-    try:
-        need("attached" in tracer.stderr.readline(), "strace did not attach")
-        reader("c.setsockopt(1, socket.SO_RCVLOWAT, 2)")
-        if reader("os.fstat(c.fileno()).st_atime_ns % 4") != FAILED:
-            raise Missed("the hand-back did not fail")
-        print("the read gave", came := reader("c.recv(99, socket.MSG_DONTWAIT)"))
-    finally:
-        tracer.kill(), tracer.wait()
-    return came not in ("ECONNRESET", "ENOTCONN")
+    recall = HeldRecall(writer, "sendmsg:error=EIO")
+    writer("c.send(b'first')"), need_ring_bytes(reader)
+    reader("c.setsockopt(1, socket.SO_RCVLOWAT, 2)"), recall.await_send()
+    writer("c.send(b'second', socket.MSG_NOSIGNAL)"), writer("c.close()"), recall.end()
+    came = [reader("c.recv(11, socket.MSG_WAITALL).decode()")]
+    came += [reader("c.recv(99)")] if came == ["first"] else []
+    print("the reads gave", came)
+    return came not in (["ECONNRESET"], ["first", "ECONNRESET"], ["firstsecond"])
 
 
 run(main)

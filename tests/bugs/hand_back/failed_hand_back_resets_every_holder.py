@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 # Status: fixed
-"""With the agent frozen, one call that needs a hand-back resets the connection for all its holders.
+"""With the agent frozen, one call that needs a recall resets the connection for all its holders.
 
 Each reader has 1,000 unread ring bytes. It sets SO_RCVLOWAT, passes the socket with sendmmsg, or forks a
 child that enters a seccomp sandbox. That call or that child may fail, but may not read past the bytes, and
-the reader must still get them. `control` leaves the agent running.
+the reader must still get them. sandbox_without_agent_loses_socket has the child's EAGAIN.
+`control` leaves the agent running.
 """
 
 import ctypes
@@ -34,7 +35,7 @@ def fork_a_sandbox(c):
     allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
     libc.prctl(22, 2, ctypes.create_string_buffer(struct.pack("HP", 1, ctypes.addressof(allow))), 0, 0)
     came = outcome(lambda: c.recv(2000, socket.MSG_PEEK | socket.MSG_DONTWAIT))
-    os._exit(came not in (1000, "ECONNRESET", "ENOTCONN"))
+    os._exit(came not in (1000, "ECONNRESET", "ENOTCONN", "EAGAIN"))
 
 
 def main():

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A client whose socket was once handed back, and that has forked, reads a clean EOF after its peer died on
+"""A client whose socket was once passed on, and that has forked, reads a clean EOF after its peer died on
 its bytes.
 
 The client has passed its socket once with SCM_RIGHTS, is on rings again, has an idle child and uses
@@ -41,6 +41,7 @@ def client(host, control):
         socket.send_fds(one, [b"."], [s.fileno()]), s.close()
         s = socket.socket(fileno=socket.recv_fds(other, 1, 1)[1][0])
     s.recv(10, socket.MSG_WAITALL)
+    s.send(b"x"), s.recv(1)
     warm(s, True, 600)
     s.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for name in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
@@ -54,9 +55,10 @@ def client(host, control):
 
 def server():
     s = accepted()
+    s.sendall(b"." * 10)
+    s.send(s.recv(1))  # The next option would recall those bytes.
     s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32768)
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)
-    s.sendall(b"." * 10)
     warm(s, False, 600)
     time.sleep(0.2)
     s.sendall(b"B" * 30000)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """Another program has filled /run. A server gives a connection to `cat` with ring bytes unread, and the worker is
-killed in the middle of the hand-back. Its successor must finish that, so the note needs room outside /run.
+killed in the middle of the recall. `cat` must still get the bytes.
 
 `control`: /run has room.
 """
@@ -20,6 +20,7 @@ listener = socket.create_server(('', 7000))
 background('give', give)"""
 CLIENT = """def call():
     S['c'].settimeout(8), S['c'].sendall(b'.unread')
+    time.sleep(1)  # or it may recall the bytes before the agent does
     return repr(S['c'].recv(6))
 """
 
@@ -36,8 +37,8 @@ def case():
     if not CONTROL:
         sh("mount -o remount,size=4m /run; while :; do head -c 4096 /dev/zero >> /run/filler; sleep 0.002; done >&- 2>&- &")
         sh("dd if=/dev/zero of=/run/more bs=4k", False)
-    # Three calls look for routes, the fourth dissolves the socket, and the fifth would restore it.
-    words = ["strace", "-f", "-o/dev/null", "-etrace=connect", "-einject=connect:signal=KILL:when=5"]
+    inode = client("__import__('os').fstat(S['c'].fileno()).st_ino")
+    words = ["strace", "-f", "-o/dev/null", "-P", f"socket:[{inode}]", "-einject=sendmsg:signal=KILL"]
     tracer = subprocess.Popen([*words, f"-p{one.worker()}"], stderr=subprocess.PIPE, text=True)
     need("attached" in tracer.stderr.readline(), "strace does not attach")
     came = client("(background('c', call), outcome('c', 10))[1]")[0]

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: Edge-triggered epoll reports unread bytes a second time when the agent moves them from a ring to the kernel.
+# Fault: Edge-triggered epoll reports unread bytes a second time when they are recalled from a ring to the kernel.
 # Harm: results
 # Rank: 11
 # Why: Bytes that enter the kernel's socket wake its watchers.
-"""An edge-triggered watch has reported bytes. An option then has them handed back, and they are reported again.
+"""An edge-triggered watch has reported bytes. An option then has them recalled, and they are reported again.
 
 Control: the option is not set.
 """

@@ -1,9 +1,10 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: In a VM whose links are all down, a process that enters a sandbox with unread ring bytes gets `ECONNRESET`.
-# Harm: reset
+# Fault: In a VM whose links are all down, a process that enters a sandbox with unread ring bytes cannot read them while the links stay down.
+# Harm: delay
 # Rank: 63
-"""A hand-back in a VM whose links are all down resets the connection, and loses bytes that had arrived.
+# Why: Recalled bytes travel by the network.
+"""A recall travels by the network, so in a VM whose links are all down the bytes that had arrived by ring do not come.
 
 A server with 1,000 unread ring bytes sets its links down, and installs a seccomp filter. The control leaves
 the links up.

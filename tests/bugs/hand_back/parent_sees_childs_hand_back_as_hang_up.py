@@ -1,24 +1,22 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A busy server forks, and its connection returns to rings beside the idle child. With ring bytes unread, the child
-executes a command, so the agent takes the socket apart for a hand-back. The server's poll asks the kernel just then,
-and loses its core until the hand-back is over. It must not report what the kernel said.
+"""A busy server forks, and its connection stays on rings beside the idle child. With ring bytes unread, the child
+executes a command, so the agent recalls them. The server polls just then, and loses its core after its question to the kernel
+until the recall is over. It must report the bytes, and nothing else.
 
-strace holds the agent for a moment with the socket disconnected. In `control` the poll begins after the hand-back.
+strace holds the agent for a moment before it sends. In `control` the poll begins after the recall.
 """
 
 import os
 import select
-import subprocess
 from pathlib import Path
 
 import tracing
-from rig.commands import spawn, until
-from rig.lab import status
+from rig.commands import until
 from rig.pair import CONTROL, PLAIN, End, connect, need_ring_bytes, run, warm, warm_onto_rings
-from rig.verdict import need
+from scenarios.held_recall import HeldRecall
 
-POLL = 7
+POLL, PPOLL = 7, 271
 
 
 def fork_launcher():
@@ -31,13 +29,6 @@ def fork_launcher():
     return child, tell
 
 
-def slow_agent():
-    words = ["timeout", "20", "strace", "-f", "-etrace=connect", "-einject=connect:delay_exit=300ms"]
-    tracer = spawn(*words, f"-p{status()['worker_pid']}", stderr=subprocess.STDOUT)
-    need(b"attached" in tracer.stdout.readline(), "cannot trace the agent")
-    return tracer
-
-
 def await_end(child):
     until(lambda: ") Z" in Path(f"/proc/{child}/stat").read_text(), 15, "the command's end")
 
@@ -48,17 +39,17 @@ def main():
     warm(server, client, 2000)
     child, tell = server("c.set_inheritable(True)\nfork_launcher()")
     warm_onto_rings(server, client)
+    recall = None if PLAIN or CONTROL else HeldRecall(client)
     client("c.send(b'request')")
     need_ring_bytes(server)
     server("waits = select.poll(); waits.register(c, select.POLLIN)\n0")
-    tracer = None if PLAIN or CONTROL else slow_agent()
     server(f"os.write({tell}, b'!')")
-    need(any(b"AF_UNSPEC" in line for line in tracer.stdout), "no hand-back") if tracer else await_end(child)
+    recall.await_send() if recall else await_end(child)
     tracing.seize(server.p.pid)
     server.tell("waits.poll(0)[0][1]")
     for _ in ("entry", "exit"):
-        tracing.run_to_call(server.p.pid, lambda call, *arguments: call == POLL)
-    tracer and tracer.terminate()
+        tracing.run_to_call(server.p.pid, lambda call, *arguments: call in (POLL, PPOLL))
+    recall and recall.end()
     await_end(child)
     tracing.let_go(server.p.pid)
     events = server.hear()

@@ -1,22 +1,17 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A busy server forks, and its connection returns to rings beside the idle child. It has unread ring bytes when it
+"""A busy server forks, and its connection stays on rings beside the idle child. It has unread ring bytes when it
 makes a write that goes over TCP, as a spill does, and it loses its core just before that system call. The child
-executes a command that inherits the socket, so the agent takes the socket apart for a hand-back. That must wait
-for the write, which would otherwise succeed on a socket in repair mode, and never reach the client.
+executes a command that inherits the socket, so the agent recalls those bytes. Both streams must be whole.
 
-strace holds the agent for a moment with the socket in repair mode. In `control` the write is not held up.
+strace holds the agent for a moment before it sends. In `control` the agent is not held up.
 """
 
 import os
-import subprocess
-import time
 
 import tracing
-from rig.commands import hear, spawn
-from rig.lab import status
 from rig.pair import CONTROL, PLAIN, End, connect, need_ring_bytes, run, warm, warm_onto_rings
-from rig.verdict import need
+from scenarios.held_recall import HeldRecall
 
 SENDTO = 44
 
@@ -31,35 +26,25 @@ def fork_launcher():
     return tell
 
 
-def slow_agent():
-    """The agent refills a queue with sendto."""
-    words = ["timeout", "20", "strace", "-f", "-etrace=sendto", "-einject=sendto:delay_exit=300ms", f"-p{status()['worker_pid']}"]
-    tracer = spawn(*words, stderr=subprocess.STDOUT)
-    need(b"attached" in tracer.stdout.readline(), "cannot trace the agent")
-    return tracer
-
-
 def main():
     server, client = End("vm0"), End("vm1")
     connect(server, client)
     warm(server, client, 2000)
     tell = server("c.set_inheritable(True)\nfork_launcher()")
     warm_onto_rings(server, client)
+    recall = None if PLAIN or CONTROL else HeldRecall(client)
     client("c.send(b'request')")
     need_ring_bytes(server)
     server("c.send(b'one '); peer = c.getpeername()\n0")
     tracing.seize(server.p.pid)
     server.tell("c.sendto(b'two ', peer)")  # with an address, it goes over TCP
     tracing.run_to_call(server.p.pid, lambda call, *arguments: call == SENDTO and arguments[2] == 4)
-    tracer = None if PLAIN or CONTROL else slow_agent()
     with open(f"/proc/{server.p.pid}/fd/{tell}", "w") as child:
         child.write("!")
-    end = time.monotonic() + 3  # for a refill that must not come
-    while tracer and time.monotonic() < end and '"request"' not in hear(tracer, 0.1):
-        pass
+    recall and recall.await_send()
     tracing.let_go(server.p.pid)
     written = server.hear()
-    tracer and tracer.terminate()
+    recall and recall.end()
     server("os.wait()")
     server("c.send(b'three')"), server("c.shutdown(socket.SHUT_WR)"), client("c.shutdown(socket.SHUT_WR)")
     read = "c.settimeout(15)\nc.makefile().read()"

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-"""Each hand-back closes a netfilter socket, which holds up its VM's other hand-backs for a grace period. On a busy
-machine, those at the end of a long queue then wait until their connections are reset.
-
-The script counts those sockets, and judges no time. Many programs execute `cat` outside Nearwire at once, and strace
-slows each hand-back, so that they queue. The control starts only a few.
+"""Many programs execute `cat` outside Nearwire at once, each with ring bytes unread. strace slows the agent's sends, so
+that the recalls queue. Those at the end of the queue must get their bytes too. The control starts only a few.
 """
 
 import os
@@ -17,7 +14,6 @@ from rig.pair import CONTROL, End, nw, run
 from rig.verdict import need
 
 COUNT = 8 if CONTROL else 48
-MOST_SOCKETS = 36
 
 
 def start_workers(listener, count):
@@ -38,19 +34,20 @@ def main():
     client(f"all = [socket.create_connection(({nw('lab', 'addr', 'vm1')!r}, 7000)) for _ in range({COUNT})]\n0")
     chat = "for _ in range(20): [c.send(b'x') for c in all], [c.recv(1) for c in all]\n0"
     until(lambda: client(chat) or nw("ss", "vm0").count(" shm ") == COUNT, 60, "rings")
-    client(chat), client("for c in all: c.send(b'.the job')\n0")
+    client(chat)
     with tempfile.NamedTemporaryFile("r") as calls:
-        words = ["strace", "-f", f"-o{calls.name}", "-etrace=socket,pread64", "-einject=pread64:delay_enter=50ms"]
+        words = ["strace", "-f", f"-o{calls.name}", "-etrace=sendmsg", "-einject=sendmsg:delay_enter=50ms"]
         tracer = subprocess.Popen([*words, f"-p{status()['worker_pid']}"], stderr=subprocess.PIPE, text=True)
         need("attached" in tracer.stderr.readline(), "strace does not attach")
+        client("for c in all: c.send(b'.the job')\n0")
         server(f"os.write({goes}, bytes({COUNT}))")
-        client("[outcome(lambda: c.recv(99)) for c in all]")
+        until(lambda: "the job" in open(calls.name).read(), 20)
+        came = client("[outcome(lambda: c.recv(7, socket.MSG_WAITALL).decode()) for c in all]")
         tracer.terminate(), tracer.wait()
         trace = calls.read()
-    begun, opened = trace.count('"the job"'), trace.count("NETLINK_NETFILTER")
-    print(f"{begun} hand-backs opened {opened} netfilter sockets")
-    need(begun, "no hand-back was made")
-    return opened > MOST_SOCKETS
+    print(f"the agent made {trace.count('the job')} recalls, and the answers were {set(came)}")
+    need("the job" in trace, "the agent recalled nothing")
+    return set(came) != {"the job"}
 
 
 run(main)

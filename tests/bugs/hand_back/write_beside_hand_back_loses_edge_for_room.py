@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A thread's long non-blocking write is under way as another thread's command begins a hand-back. The write is cut
-short, and the thread waits for an edge. The peer reads everything during the hand-back.
+"""A thread's long non-blocking write is under way as another thread's command has the socket's rings recalled. The write is cut
+short, and the thread waits for an edge. The peer reads everything meanwhile.
 
 A tracer and a pause of the agent only set the moments. In the control the write is over first.
 """
@@ -13,7 +13,7 @@ from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 from rig.verdict import need
 from scenarios.held_threads import Held, on_cue  # noqa: F401
 
-SENDTO = 44
+SENDTO, SENDMSG = 44, 46
 
 
 def main():
@@ -23,8 +23,9 @@ def main():
     need_ring_bytes(writer)
     writer("c.set_inheritable(True); c.setblocking(False); os.waitpid(os.fork() or os._exit(0), 0)\n0")
     writer("e = select.epoll(); e.register(c, select.EPOLLOUT | select.EPOLLET); e.poll(1); e.poll(0.1)\n0")
+    number = writer("c.fileno()")
     write = Held(writer, "c.send(bytes(32 << 20))")
-    write.run_to(lambda call, *words: (call, words[2]) == (SENDTO, 32 << 20))
+    write.run_to(lambda call, *words: call in (SENDTO, SENDMSG) and words[0] == number)
     sent = CONTROL and write.result()
     writer("command = background(lambda: os.system('true'))\ncommand(0.5)")
     lab("pause", "host0")

@@ -41,6 +41,7 @@ def main():
     powers = ["--reuid=nobody"] if CONTROL else ["--bounding-set=-sys_admin", "--inh-caps=-all"]
     listener = spawn(*in_vm("vm0", True), "setpriv", *powers, "/usr/bin/python3", "-uc", LISTENER)
     expect(listener, "listening")
+    client.tell("c.recv(1)")  # With no agent, only a writer that is in a call recalls its bytes.
     server.tell("os.execv(sys.executable, [sys.executable, '-c', 'import os; assert os.read(9, 9) == b\"request\"'])")
     need(server.p.wait(120) == 0, "the request was not read")
     tell(listener)

@@ -1,10 +1,7 @@
 #!/bin/bash
-# Status: open
-# Fault: Without the backstop, a read by a `syscall` that a program has written into a known generator's memory skips the ring's bytes, with no error.
-# Harm: bytes
-# Rank: 92
-# Why: Only the kernel sees that call.
+# Status: fixed
 #
+# With no backstop, a program reads by a `syscall` that it has written into a known generator's memory. It must skip no byte.
 # `control` reads through libc.
 # shellcheck source=tests/support/scenarios/tail.sh
 . "$(dirname "$0")/scenarios/tail.sh"

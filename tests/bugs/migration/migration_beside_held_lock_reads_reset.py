@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A writer that migrates on unread bytes reads a clean close as a reset, if the reader's socket is locked in the kernel just then and the reader sends nothing.
-# Harm: reset
-# Rank: 88
-# Why: Once the memory is parted, only a new byte can tell the writer that its own were read.
+# Status: fixed
 """A writer migrates on unread ring bytes, while a send from a slow page keeps the agent from the reader's socket. The
 reader then reads them and closes, and the writer takes that for a reset.
 

@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-# Status: fixed
+# Status: open
+# Fault: If a VM migrates while its peer's killed parent is still dying, the connection that the parent's child takes over is reset.
+# Harm: reset
+# Rank: 63
+# Why: The agent can borrow no socket from a dying process, and the channel is sealed before it looks for an heir.
 """If a VM migrates while its peer's killed parent is still dying, the connection that the child took over
 is reset.
 
@@ -21,6 +25,7 @@ from rig.roles import (
     address,
     connected,
     expect,
+    hear,
     in_ring,
     lab,
     need_ring,
@@ -37,7 +42,10 @@ def client(host):
     s = connected(host)
     s.sendall(b"A" * 1000)
     wait_to_be_told()
-    first = s.recv(1).decode()
+    try:
+        first = s.recv(1).decode()
+    except ConnectionResetError:
+        return print("reset")
     s.set_inheritable(True)
     began = time.time()
     os.system("true")
@@ -73,7 +81,9 @@ def case():
         parent.wait(), time.sleep(1)
     lab("migrate", "vm1", "host1")
     parent.wait(), os.write(into, b"."), tell(writer)
-    print("system() took", expect(writer, "took"))
+    if (said := hear(writer, 30)) == "reset":
+        return verdict("K and then 1 L, then EOF", "ECONNRESET")
+    print("system()", said)
     os.write(into, b".")
     return verdict("K and then 1 L, then EOF", expect(writer, "read"))
 

@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a peer dies on unread ring bytes, `getsockname` gives the wildcard address to a holder outside Nearwire.
-# Harm: results
-# Rank: 89
-# Why: A holder outside Nearwire cannot be told the address.
-"""The peer dies on unread ring bytes, and the guest disconnects the socket to give the reset. A program outside
-Nearwire that then gets the socket finds the wildcard address in getsockname.
+# Status: fixed
+"""The peer dies on unread ring bytes, and the writer reads the reset. A program outside Nearwire that then gets the
+socket must find its address in getsockname, and not the wildcard.
 
 `control` has the peer read the bytes first.
 """

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: With no agent, a socket with unread ring bytes gives `ENOTCONN` if it is passed to a process that has only one or two descriptor numbers free. With three, one that has shut down can read a clean close as `ECONNRESET`.
-# Harm: reset
-# Rank: 60
-# Why: The socket, its unread bytes and the proof of its peer's reads arrive as descriptors inside another.
+# Status: fixed
 """With the agent frozen, a writer that has shut down passes its socket to a process that has one, two or three numbers free.
 On TCP one is enough.
 

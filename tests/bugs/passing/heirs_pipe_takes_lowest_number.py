@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: With no agent, a process near its descriptor limit that is passed a socket which has shut down can get its next descriptors out of order.
-# Harm: results
-# Rank: 80
-# Why: Nearwire needs one of the last numbers, or the socket would read a clean close as a reset.
+# Status: fixed
 """As heir_near_limit_reads_reset, with four numbers free. The socket takes the first, so the heir's next files must get the
-other three in order. The guest's pipe lies on the lowest of them.
+other three in order.
 
 `control` leaves the agent running.
 """

@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A dialled connection whose unread bytes the agent has moved to the kernel keeps its port from other destinations until TIME_WAIT is over.
-# Harm: results
-# Rank: 76
-# Why: Repair mode can give a socket its port back only by binding it.
-"""A hand-back binds a client's socket to its port, which `connect` then shares with no other destination
-until TIME_WAIT is over. In a VM with 8 ports, a later `connect` gives EADDRNOTAVAIL.
+# Status: fixed
+"""A client passes on sockets that have unread ring bytes. Their ports must stay free for other destinations, or in a VM
+with 8 ports a later `connect` gives EADDRNOTAVAIL.
 
 `control` passes the sockets with nothing unread.
 """

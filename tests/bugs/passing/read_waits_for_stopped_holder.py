@@ -1,54 +1,58 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A forked child is stopped in the middle of reading a socket's saved bytes. Its parent's non-blocking read
-then sleeps until the child runs again, and so does a read with a timeout.
+"""A forked child is stopped as it first reads a socket that has unread ring bytes, at each of its system calls in turn. Its
+parent's non-blocking read must give a byte, and so must a read with a timeout. Once the child is gone, the parent gets the rest.
 
-Once the child is gone, an edge-triggered wait must report the bytes that the parent was refused.
-`control` stops the child between two reads.
+`control` stops the child before its read.
 """
 
 import os
-import select
 import signal
 import socket
 import struct
-import time
 
-from rig.pair import CONTROL, End, NotSetUp, background, connect, need_ring_bytes, run
+import tracing
+from rig.pair import CONTROL, End, background, connect, need_ring_bytes, run
+
+GETPPID, GETPGRP, MOST_STOPS = 110, 111, 60
 
 
-def stop_a_reading_child(c, in_a_read):
+def fork_reader(c):
+    """Returns the child, and a descriptor by which to have it read."""
+    told, tell = os.pipe()
     if (child := os.fork()) == 0:
-        while True:
-            c.recv(1, socket.MSG_PEEK)
-    for _ in range(1000):
-        time.sleep(0.001)
-        os.kill(child, signal.SIGSTOP), os.waitpid(child, os.WUNTRACED)
-        if ("WRITE" in open(f"/proc/{child}/fdinfo/{c.fileno()}").read()) == in_a_read:
-            return child
-        os.kill(child, signal.SIGCONT)
+        os.read(told, 1), os.getpgrp(), c.recv(1, socket.MSG_PEEK), os.getppid(), os._exit(0)
+    return child, tell
 
 
-def read_beside(c, child):
-    c.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 200_000))
-    waits = select.epoll()
-    waits.register(c, select.EPOLLIN | select.EPOLLET)
-    waits.poll(1)
-    came = [background(lambda: c.recv(1, flags))(5) for flags in (0, socket.MSG_DONTWAIT)]
-    os.kill(child, signal.SIGKILL)
-    return [*came, "EAGAIN" not in came or bool(waits.poll(5))]
+def read_beside(c):
+    c.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 2, 0))
+    return [background(lambda: c.recv(1, flags))(5) for flags in (socket.MSG_DONTWAIT, 0)]
+
+
+def stop_after(child, calls):
+    """Returns whether its read is over."""
+    seen = []
+    tracing.run_to_call(child, lambda call, *_: call == GETPGRP)
+    tracing.run_to_call(child, lambda call, *_: seen.append(call) or call == GETPPID or len(seen) > 2 * calls)
+    return seen[-1] == GETPPID
 
 
 def main():
     reader, writer = End("vm0"), End("vm1")
-    connect(reader, writer)
-    writer("c.send(bytes(1000))")
-    need_ring_bytes(reader)
-    if not (child := reader(f"stop_a_reading_child(c, {not CONTROL})")):
-        raise NotSetUp("the child was never stopped in a read")
-    *reads, was_reported = reader(f"read_beside(c, {child})")
-    print("the reads gave", reads, "and the bytes were", "reported" if was_reported else "not reported")
-    return "BLOCKED" in reads or not was_reported or reader("c.recv(2000)") != 1000 - reads.count(1)
+    for calls in range(1 if CONTROL else MOST_STOPS):
+        connect(reader, writer)
+        writer("c.send(bytes(1000))"), need_ring_bytes(reader)
+        child, tell = reader("fork_reader(c)")
+        tracing.seize(child), reader(f"os.write({tell}, b'!')")
+        is_over = stop_after(child, calls)
+        came = reader("read_beside(c)")
+        os.kill(child, signal.SIGKILL), tracing.wait_for(child), reader("os.wait()")
+        came.append(reader("c.recv(998, socket.MSG_WAITALL)"))
+        if came != [1, 1, 998] or is_over:
+            break
+    print(f"with the child stopped after {calls} calls, the reads gave {came}")
+    return came != [1, 1, 998]
 
 
 run(main)

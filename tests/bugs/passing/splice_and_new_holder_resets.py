@@ -41,7 +41,8 @@ ROUNDS = 40
 def client(host):
     for _ in range(ROUNDS):
         with warm(socket.create_connection((host, 7000)), True) as s, contextlib.suppress(OSError):
-            s.sendall(b"A" * 60000), s.shutdown(socket.SHUT_WR), s.recv(1)
+            s.sendall(b"A" * 60000), time.sleep(0.15)  # The shutdown recalls the bytes.
+            s.shutdown(socket.SHUT_WR), s.recv(1)
 
 
 def server(control):

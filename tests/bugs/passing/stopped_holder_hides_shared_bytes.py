@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While a child is stopped in a read of ring bytes that it shares with its parent, the parent's read gives `EAGAIN`.
-# Harm: results
-# Rank: 77
-# Why: The stopped holder may have copied the bytes, and only it can say so.
+# Status: fixed
 """Parent and child share unread ring bytes. One is stopped in a read of them, and the other's read finds nothing.
 
 Control: the first is stopped after its read.

@@ -1,19 +1,17 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A process takes a socket with pidfd_getfd just as its holder closes it, and wipes its saved bytes. The taker must get
-those bytes or be refused, and never zeros or a gap. `control` leaves the socket open.
+"""A process takes a socket with pidfd_getfd just as its holder, which has forked, closes it. The taker must get the unread
+bytes or be refused, and never zeros or a gap. `control` leaves the socket open.
 """
 
 import tracing
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
-from scenarios.taking import CLOSE, take_and_read  # noqa: F401 (for the lines that are run)
-
-READ_PROCESS = 310
+from scenarios.taking import CLOSE, GET_DESCRIPTOR, take_and_read  # noqa: F401 (for the lines that are run)
 
 
 def main():
     came = []
-    for stops_left in (0, 2):  # before its first read of the holder's memory, and before its second
+    for stops_left in range(0, 16, 2):  # after it has the descriptor, and after each of its next system calls
         holder, taker, peer = End("vm0"), End("vm0"), End("vm1")
         for name in ("neighbour", "taken"):
             connect(holder, peer)
@@ -23,11 +21,12 @@ def main():
 
         def is_wanted(call, *arguments):
             nonlocal stops_left
-            stops_left -= call == READ_PROCESS
+            stops_left -= 1
             return stops_left < 0
 
         tracing.seize(taker.p.pid), tracing.seize(holder.p.pid)
         taker.tell(f"take_and_read({holder.p.pid}, {number})")
+        tracing.run_to_call(taker.p.pid, lambda call, *_: call == GET_DESCRIPTOR)
         tracing.run_to_call(taker.p.pid, is_wanted)
         if not CONTROL:
             holder.tell("c.close()")

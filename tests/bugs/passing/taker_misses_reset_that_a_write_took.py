@@ -26,7 +26,8 @@ def take_and_drain(pid, number):
 def main():
     client, taker, server = End("vm0"), End("vm0"), End("vm1")
     connect(client, server)
-    server("c.send(b'!')")  # an unread byte has the write go in steps
+    client("os.fork() or (time.sleep(600), os._exit(0))")  # a write goes in steps if its socket may be shared
+    server("c.send(b'!')")
     need_ring_bytes(client)
     pid, number = client.p.pid, client("c.fileno()")
     client.tell("c.send(bytes(1 << 30))")

@@ -1,13 +1,9 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A program outside Nearwire that is passed a socket with unread ring bytes while the agent is frozen gets a Unix socket that gives `ECONNRESET`.
-# Harm: reset
-# Rank: 52
-"""With the agent frozen, a receiver outside Nearwire gets a Unix socket in place of the connection passed
-to it.
+# Status: fixed
+"""With the agent frozen, a receiver outside Nearwire must get the connection that is passed to it, and its bytes.
 
 The sender makes a socketpair, starts the receiver with an empty environment, and passes it a socket with
-1,000 unread ring bytes. The control leaves the agent running.
+1,000 unread ring bytes. Their writer shuts down later. The control leaves the agent running.
 """
 
 from scenarios.parts import half_closing_client, passing_server

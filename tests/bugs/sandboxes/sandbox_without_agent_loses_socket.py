@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: With no agent, a process that enters a sandbox or starts to use io_uring loses each socket that has unread ring bytes.
-# Harm: reset
+# Fault: With no agent, a process that enters a sandbox or starts to use io_uring gets its unread ring bytes only at their writer's next call.
+# Harm: delay
 # Rank: 34
-# Why: Only the agent can put bytes in the kernel's queue, and no guest runs after the filter.
-"""With the agent frozen, a process installs a seccomp filter on unread ring bytes. Its read then fails. It must not
-get an end of file, or later bytes.
+# Why: Only the writer or the agent can send those bytes again, and no guest runs after the filter.
+"""With the agent frozen, a process installs a seccomp filter on unread ring bytes. Its read must give them. It waits until
+their writer makes a call, and must then get them.
 
 `control` leaves the agent running.
 """
@@ -31,8 +31,10 @@ def main():
     CONTROL or nw("lab", "pause", "host0")
     if reader("allow_every_call()") != 0:
         raise NotSetUp("the filter was refused")
-    print("the read gave", came := reader("c.recv(99)"))
-    if came not in (6, "ECONNRESET"):
+    came = reader("read = background(lambda: c.recv(99))\nread(5)")
+    writer("background(lambda: c.recv(1))\n0")
+    print(f"the read gave {came}, and once the writer waited for an answer", later := reader("read(10)"))
+    if later != 6:
         raise NotSetUp("that is a worse bug than this one")
     return came != 6
 

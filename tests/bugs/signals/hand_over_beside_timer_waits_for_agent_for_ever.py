@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """The agent is frozen. Programs with a timer and an unread request each make a call that waits for the agent. Each tick starts
-that wait again, so the calls never end.
+that wait again, so the calls never end. The executed program must get the request once the agent is back.
 
 `control` has no timer.
 """
@@ -13,9 +13,10 @@ from scenarios.ticks import start_ticks
 
 libc = ctypes.CDLL(None)
 SYS_CLONE, NEW_NETWORK = 56, 0x40000000
+EXEC = "os.dup2(c.fileno(), 0)\nos.execlp('sh', 'sh', '-c', 'echo 0; exec head -1')"
 CALLS = {
     "u, v = socket.socketpair()\nsocket.send_fds(u, [b'x'], [c.fileno()])": 1,
-    "os.dup2(c.fileno(), 0)\nos.execlp('head', 'head', '-1')": 12345,
+    EXEC: 0,
     "os.waitpid(libc.syscall(SYS_CLONE, NEW_NETWORK | signal.SIGCHLD, 0) or os._exit(0), 0)[1]": 0,
     "libc.unshare(NEW_NETWORK)": 0,
 }
@@ -34,7 +35,8 @@ def main():
         server.tell(call)
     came = {call: "no end" if server.is_silent(30) else server.hear() for call, server in servers.items()}
     print(came)
-    return came != CALLS
+    nw("lab", "resume", "host0")
+    return came != CALLS or servers[EXEC].hear() != 12345
 
 
 run(main)

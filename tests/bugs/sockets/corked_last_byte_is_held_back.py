@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A writer with TCP_CORK forks while the agent is away. Its ring's last byte, which had arrived long before,
-goes over TCP and stayed corked for 200 ms. So the reader's count of unread bytes fell, and its close on that
-unread byte read as a clean end. `control` leaves the cork out.
+"""A writer with TCP_CORK hands its socket to a command while the agent is away. Its ring's bytes, which had arrived long
+before, are recalled, and must not stay corked for 200 ms. The reader's count of unread bytes would fall, and its close
+on an unread byte would read as a clean end. `control` leaves the cork out.
 """
 
 from rig.pair import CONTROL, End, connect, need_ring_bytes, nw, run
@@ -15,7 +15,7 @@ def main():
     need_ring_bytes(reader)
     before = reader("c.recv(2000, socket.MSG_PEEK)")
     nw("lab", "pause", "host0")
-    writer("os.waitpid(os.fork() or os._exit(0), 0)")
+    writer("subprocess.call('true', stdin=c)")
     after = reader("c.recv(2000, socket.MSG_PEEK)")
     reader("c.recv(999); c.close()\n0")
     end = writer("c.recv(1)")

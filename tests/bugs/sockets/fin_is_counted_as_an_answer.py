@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A peer is killed on unread ring bytes while a holder that is in doubt polls by reading. That holder can
-get a clean end.
+"""A peer is killed on unread ring bytes while a forked child of its half-closed writer polls by reading. That child
+can get a clean end.
 
 TCP_INFO can count a FIN that its state does not show yet, which looked like a byte from the peer. It is a race,
 so there are many connections. `control` waits for each FIN before it reads.
@@ -35,7 +35,7 @@ def end_of(c, reader, pause):
     return came
 
 
-def become_a_child_in_doubt(sockets):
+def shut_down_and_become_a_child(sockets):
     for c in sockets:
         c.send(b"."), c.recv(1), c.send(b"unread"), c.shutdown(socket.SHUT_WR)
     if os.fork():
@@ -55,7 +55,7 @@ def main():
     else:
         raise NotSetUp("the connections are not on rings")
     nw("lab", "pause", "host0")
-    client("become_a_child_in_doubt(all)")
+    client("shut_down_and_become_a_child(all)")
     ends = collections.Counter(client(f"[end_of(*each, {0.02 * CONTROL}) for each in zip(all, readers)]"))
     print("the reads gave", dict(ends))
     return set(ends) != {"ECONNRESET"}

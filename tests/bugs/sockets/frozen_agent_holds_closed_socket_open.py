@@ -2,10 +2,9 @@
 # Status: fixed
 """A socket that went through exec while the agent was frozen stays open after its last holder has gone.
 
-A server with 1,000 unread ring bytes executes its next program. The hand-back gets no answer, and a wrapper
-carries the bytes. The program reads them, answers and exits. Its peer reads the answer, and then waits for
-the end of file for as long as the agent is frozen: the request that was given up still has the socket in the
-agent's queue. A kill is hidden in the same way. In the control the server does the work without an exec.
+A server with 1,000 unread ring bytes executes its next program, which reads them, answers and exits. Its peer waits for
+the answer, and must then get the end of file, whatever requests lie in the agent's queue. In the control the server
+does the work without an exec.
 """
 
 import os
@@ -58,9 +57,8 @@ def case():
     writer = start(1, client, address(0))
     need_ring(expect(reader, "unread"))
     lab("pause", "host0")
-    tell(reader)
+    tell(reader), tell(writer)
     reader.wait(15)
-    tell(writer)
     came = expect(writer, "read")
     lab("resume", "host0")
     return verdict("1000 B, then EOF", came)

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: While the agent is frozen, setting `SO_RCVLOWAT` on a socket with unread ring bytes gives `ENOBUFS` after 5 s.
-# Harm: results
-# Rank: 50
-# Why: Only the agent has the right to put bytes into the kernel's queue.
-"""With the agent frozen, an option that needs the kernel to have the unread ring bytes gives ENOBUFS.
+# Status: fixed
+"""With the agent frozen, setting SO_RCVLOWAT on a socket with unread ring bytes gave ENOBUFS.
 
 `control` leaves the agent running.
 """
@@ -20,8 +16,9 @@ def main():
     if not CONTROL:
         nw("lab", "pause", "host0")
     got = a("c.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2)"), a("c.recv(9)")
-    print("the option and the read gave", got)
-    return got != (None, 6)
+    got += (a("c.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT)"),)
+    print("setting the option, the read and getting the option gave", got)
+    return got != (None, 6, 2)
 
 
 run(main)

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: On a socket with unread ring bytes, a send that its timeout cuts short gets no transmit timestamp.
-# Harm: results
-# Rank: 94
-# Why: A send in steps cannot know which step will be its last.
+# Status: fixed
 """A send asks for a time stamp while its socket has unread ring bytes, and its timeout cuts it short. No stamp comes.
 
 Control: no bytes are unread.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """Servers with a TCP_USER_TIMEOUT of 3 s send long answers to clients that read steadily. One client's receive
-buffer is at the limit of net.ipv4.tcp_rmem. The other has forked, and so reads saved bytes. Neither has any privilege.
+buffer is at the limit of net.ipv4.tcp_rmem. The other has forked. Neither has any privilege.
 
 `control` has clients that keep up. `plain` is on plain TCP.
 """

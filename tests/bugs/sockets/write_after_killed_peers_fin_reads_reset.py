@@ -18,16 +18,16 @@ import time
 from rig.pair import CONTROL, End, connect, nw, outcome, run
 
 
-def has_fin(c):
+def has_ended(c):
     inode = str(os.fstat(c.fileno()).st_ino)
-    return any(row[9] == inode and row[3] == "08" for row in map(str.split, open("/proc/self/net/tcp")))
+    return not any(row[9] == inode and row[3] == "01" for row in map(str.split, open("/proc/self/net/tcp")))
 
 
 def kill_and_write(c, peer, pause):
     time.sleep(0.01)
     c.send(b"x"), c.recv(1)
     os.kill(peer, signal.SIGKILL)
-    while not has_fin(c):
+    while not has_ended(c):
         pass
     time.sleep(pause)
     return outcome(lambda: c.send(b"x") and c.recv(1))

@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-# Status: fixed
+# Status: open
+# Fault: After large answers on rings, a writer can wait 5 s for room beside a steady reader of 300 kB/s. A send timeout of 3 s then ends the download.
+# Harm: delay
+# Rank: 25
+# Why: The send buffer has grown to take a recall of the whole ring, and the kernel calls it writable only when a third is free.
 """Writers give up after 3 s with no room, as nginx does with send_timeout. Their readers take a steady 300 kB/s, after quick
 answers on rings have grown the send buffers. Each writer waits in another way.
 
@@ -39,14 +43,14 @@ def write(c, way):
     return round(max(longest, time.monotonic() - last), 1)
 
 
-def read(c, sizes):
+def read(c, sizes, pause):
     while c.recv(15000):
         sizes.add(c.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
-        time.sleep(0 if CONTROL else 0.05)
+        time.sleep(pause)
 
 
-def start_reading(c, sizes):
-    threading.Thread(target=read, args=(c, sizes), daemon=True).start()
+def start_reading(c, sizes, pause):
+    threading.Thread(target=read, args=(c, sizes, pause), daemon=True).start()
 
 
 def longest_wait(way):
@@ -56,7 +60,7 @@ def longest_wait(way):
     for _ in range(20):
         reader.tell(f"len(c.recv({ANSWER}, socket.MSG_WAITALL))")
         writer(f"c.sendall(bytes({ANSWER})); time.sleep(.02)\n0"), reader.hear()
-    reader("sizes = set()\nstart_reading(c, sizes)")
+    reader(f"sizes = set()\nstart_reading(c, sizes, {0 if CONTROL else 0.05})")
     return writer(f"write(c, {way!r})"), reader("sorted(sizes)")
 
 

@@ -1,25 +1,32 @@
 #!/usr/bin/python3
 # Status: fixed
-"""A long send goes on over TCP after its ring part, and that step takes a reset. Another thread reads an end of file.
+"""A long send goes on over TCP after its ring part, and that step, or the recall before it, takes a reset.
+Another thread reads an end of file.
 
 The writer is stopped just after the step. In the control the read comes after the send has returned.
 """
 
 import socket
 
+import tracing
 from rig.commands import until
 from rig.pair import CONTROL, End, connect, run
-from scenarios.held_threads import Held, kernels_option, on_cue  # noqa: F401
+from scenarios.held_threads import ABORTIVE, Held, kernels_option, on_cue  # noqa: F401
 
 SENDMSG, CLOSED = 46, b"\7"
 
 
-def main():
+def is_wrong(in_recall):
     client, server = End("vm0"), End("vm1")
     connect(client, server)
     step = (SENDMSG, client("c.fileno()"))
     writer = Held(client, "c.send(bytes(64 << 20))")
     writer.run_to(lambda *call: call[:2] == step)
+    if in_recall:
+        server(f"c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, {ABORTIVE})")
+    else:
+        writer.finish_system_call()
+        tracing.run_to_call(writer.thread, lambda *call: call[:2] == step)
     server("c.close()")
     until(lambda: kernels_option(client, socket.IPPROTO_TCP, socket.TCP_INFO, 1) == CLOSED, 30, "the reset")
     writer.finish_system_call()
@@ -31,4 +38,4 @@ def main():
     return not isinstance(sent, int) or end != "ECONNRESET"
 
 
-run(main)
+run(lambda: is_wrong(in_recall=True) or is_wrong(in_recall=False))

@@ -110,6 +110,8 @@ if order == "close":
     link.close()
 if order == "write":
     link.sendall(b"more")
+if order == "set linger":
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
 if order == "shutdown":
     link.shutdown(socket.SHUT_WR)
 if order == "fork" and os.fork() == 0:

@@ -7,19 +7,20 @@ import time
 from rig.roles import accepted, connected, in_ring, read_to_end, role_command, wait_to_be_told, warm
 
 
-def half_closing_client(host):
-    s = connected(host)
+def send_and_half_close(s):
+    """A shutdown recalls the bytes, so it comes only after the reader has done what its script is about."""
     s.sendall(b"A" * 1000)
+    time.sleep(3)
     s.shutdown(socket.SHUT_WR)
     wait_to_be_told()
+
+
+def half_closing_client(host):
+    send_and_half_close(connected(host))
 
 
 def half_closing_server():
-    s = accepted()
-    warm(s, False, 600)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
+    send_and_half_close(warm(accepted(), False, 600))
 
 
 def draining_server(port):

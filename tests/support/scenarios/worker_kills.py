@@ -1,49 +1,40 @@
-"""Kills a worker in the middle of hand-backs."""
+"""Kills a worker in the middle of recalls."""
 
-import json
 import os
-import signal
 import socket
-import threading
-import time
 
-from rig.pair import End, NotSetUp, connect, need_ring_bytes, nw, outcome
-from rig.verdict import Missed
+from rig.commands import until
+from rig.lab import status
+from rig.pair import End, connect, need_ring_bytes, outcome
+from scenarios.held_recall import HeldRecall
 
-BUSY = 1
+BEFORE_THE_SEND, AFTER_THE_SEND = "sendmsg:signal=KILL", "setsockopt:signal=KILL"
 
 
 def state_folder():
     return f"/run/nearwire/labs/{os.environ['NEARWIRE_LAB']}/hosts/host0"
 
 
-def pass_and_kill(c, worker):
+def pass_and_read(c):
     mine, theirs = socket.socketpair()
-    before = os.fstat(c.fileno()).st_atime_ns
-    (passing := threading.Thread(target=socket.send_fds, args=[mine, [b"x"], [c.fileno()]])).start()
-    while passing.is_alive():
-        if (stamp := os.fstat(c.fileno()).st_atime_ns) != before and stamp % 4 == BUSY:
-            os.kill(worker, signal.SIGKILL)
-            break
-    passing.join()
-    with socket.socket(fileno=socket.recv_fds(theirs, 1, 1)[1][0]) as passed:
-        return outcome(lambda: passed.recv(100))
+    socket.send_fds(mine, [b"x"], [c.fileno()])
+    passed = socket.socket(fileno=socket.recv_fds(theirs, 1, 1)[1][0])
+    passed.settimeout(15)
+    return outcome(lambda: passed.recv(100).decode())
 
 
 def does_a_kill_cost_a_connection():
-    """The script imports `pass_and_kill`, for the lines that are run."""
-    for _ in range(5):
+    """The script imports `pass_and_read`, for the lines that are run."""
+    came = []
+    for kills, fault in enumerate((BEFORE_THE_SEND, AFTER_THE_SEND), 1):
         reader, writer = End("vm0"), End("vm1")
         connect(reader, writer)
-        writer("c.send(b'answer')")
-        need_ring_bytes(reader)
-        worker = json.loads(nw("status", "--json"))["hosts"][0]["worker_pid"]
-        print("the read gave", came := reader(f"pass_and_kill(c, {worker})"))
-        if came == "EOF":
-            raise NotSetUp("bytes were lost in silence, which is a worse bug than this one")
-        if came != 6:
-            return True
-        time.sleep(1)
-    if json.loads(nw("status", "--json"))["hosts"][0]["restarts"] == 0:
-        raise Missed("no hand-back was caught under way")
-    return False
+        recall = HeldRecall(writer, fault)
+        writer("c.send(b'answer')"), need_ring_bytes(reader)
+        reader.tell("pass_and_read(c)"), recall.await_send()
+        came.append(reader.hear())
+        writer("c.send(b'more')\nc.close()")
+        came.append(reader("c.settimeout(15)\nc.makefile().read()"))
+        until(lambda: status()["restarts"] == kills, 20, "the worker's successor")
+    print("the reads gave", came)
+    return came != ["answer", "more"] * 2

@@ -100,7 +100,7 @@ Census::Result Census::take(Translator& host, Time asked) try {
   for (const sockets::Flow& flow : flows) result.peers.insert(flow.remote.address);
   counted_ = counts_;
   if (!result.is_whole) peers_.insert(result.peers.begin(), result.peers.end());
-  // A listing misses a socket in the moment in which a hand-back rebuilds it, so the one before counts too.
+  // A listing misses a socket in the moment in which CRIU rebuilds it, so the one before counts too.
   if (result.is_whole) result.peers.merge(std::exchange(peers_, result.peers));
   return result;
 } catch (const std::exception&) {

@@ -15,7 +15,7 @@ namespace {
 
 using sockets::Diag;
 
-// A hand-back restarts a socket's counters and clocks, may give it made-up segments, and then probes its
+// CRIU restarts a socket's counters and clocks, may give it made-up segments, and then probes its
 // peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
 // Made-up bytes take more. A true peer that sent bytes in so few segments has acknowledged a SYN.
 bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {

@@ -158,7 +158,7 @@ std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket)
   return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
 }
 
-// A miss proves nothing by itself: a hand-back or CRIU may be rebuilding the other end, or the address may
+// A miss proves nothing by itself: CRIU may be rebuilding the other end, or the address may
 // lead elsewhere. The peer may not have finished the handshake, either. So the socket must have been asked,
 // and be older than the news of a death there. If it is only older than a new owner or a partition, the
 // address must have gone on answering too.

@@ -33,7 +33,7 @@ struct ListedSocket {
   uint64_t cookie = 0;
   uint32_t interface = 0;  // the one that it is bound to, or 0
   Address peer;            // behind any service address
-  // When it last heard from its peer, at the earliest. Nothing if it is still connecting, if a hand-back
+  // When it last heard from its peer, at the earliest. Nothing if it is still connecting, if CRIU
   // has restarted its clocks, or if the kernel could not be asked.
   std::optional<Time> heard;
   bool connecting = false;
@@ -115,9 +115,9 @@ class SweepPlanner {
   // A peer whose connections have to be looked at again.
   struct OpenCase {
     Time due = kNever;
-    Time planned = kForever;    // by the last sweep
-    bool looked = false;        // since it was last suspected
-    Time second_look = kNever;  // a socket is not listed in the moment in which a hand-back rebuilds it
+    Time planned = kForever;            // by the last sweep
+    bool looked = false;                // since it was last suspected
+    Time second_look = kNever;          // a socket is not listed in the moment in which CRIU rebuilds it
     std::optional<Time> asked_since{};  // without an answer
     Time last_asked = kNever;
     // By cookie, the sockets that do not say when they last heard it. Each may be a new one to a next owner,

@@ -1,0 +1,176 @@
+#include "agent/local/recalls.hpp"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <thread>
+
+#include "agent/local/loans.hpp"
+#include "protocol/channel/recall.hpp"
+#include "protocol/wire/recall.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using channel::Header;
+using channel::Recall;
+using channel::Run;
+
+// From the news of a death until the kernel has closed that process's sockets, as a rule.
+constexpr std::chrono::milliseconds kClosing{100};
+
+struct Kernel {
+  static long call(long number, auto... arguments) {
+    const long result = syscall(number, arguments...);
+    return result < 0 ? -errno : result;
+  }
+};
+
+class BorrowedSocket : public wire::RecallingSocket<Kernel> {
+ public:
+  BorrowedSocket(int socket, channel::End& writer)
+      : RecallingSocket(socket), socket_(socket), writer_(writer) {}
+
+  void reset() const {
+    const sockaddr nowhere{AF_UNSPEC, {}};
+    if (connect(socket_, &nowhere, sizeof nowhere) == 0) shutdown(socket_, SHUT_RDWR);
+  }
+
+  // The last step before the run is over, when the guest looks for an error.
+  void restore_linger() const {
+    if (taken_error() != 0) writer_.taken_error.store(taken_error());
+    const linger off{};
+    if (writer_.always_resets.load() == 0) setsockopt(socket_, SOL_SOCKET, SO_LINGER, &off, sizeof off);
+  }
+
+ private:
+  int socket_;
+  channel::End& writer_;
+};
+
+bool change_mark(int socket, int command, short type, wire::MarkField field) {
+  struct flock lock {
+    type, SEEK_SET, field.start, field.length, 0
+  };
+  return fcntl(socket, command, &lock) == 0;
+}
+
+bool owes_bytes(const SlotEnd& writer) {
+  const Run run = writer.shared().run();
+  return run != Run::kNone && run != Run::kWriterRecalls && channel::has_unread(writer.outgoing());
+}
+
+// Bytes that crossed a dead reader's FIN would turn the writer's reset into EPIPE. If no FIN comes, a forked
+// child has the reader's socket. Otherwise the run is left to the writer's guest, and the socket's other
+// holders get the error that TCP would give.
+bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed_by) {
+  if ((writer.memory->header.state.load() & Header::died(1 - static_cast<int>(writer.side))) == 0)
+    return false;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
+  pollfd end{socket, POLLRDHUP, 0};
+  if (poll(&end, 1, std::max(static_cast<int>(left.count()), 0)) <= 0) return false;
+  if (writer.shared().has_left()) return true;
+  if ((end.revents & POLLHUP) == 0)
+    change_mark(socket, F_OFD_SETLK, F_RDLCK, {wire::kTakenMark.start + ECONNRESET, 1});
+  change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);
+  return true;
+}
+
+// False if the kernel has no memory for the bytes.
+bool end_run(int socket, const SlotEnd& writer) {
+  const channel::View view = whole_view(*writer.memory);
+  BorrowedSocket borrowed(socket, writer.shared());
+  const auto has_no_room = [&] {
+    return channel::recall(view, writer.outgoing(), writer.shared(), Run::kAgentRecalls, borrowed) ==
+           Recall::kNoRoom;
+  };
+  if (!has_no_room()) return true;
+  // A run begins when TCP is empty, so only a forged one has more than a pool queued.
+  constexpr uint32_t kMostQueued = sizeof(channel::Channel::pool);
+  if (int queued = 0; ioctl(socket, SIOCOUTQ, &queued) == 0 && std::cmp_greater(queued, kMostQueued)) {
+    borrowed.reset();
+    has_no_room();
+    return true;
+  }
+  const auto programs = socket_option<uint32_t>(socket, SO_SNDBUF);
+  force_send_buffer(socket, std::max(programs, 4 * kMostQueued));
+  const bool is_done = !has_no_room();
+  force_send_buffer(socket, programs);
+  return is_done;
+}
+
+// False if it is to be tried again.
+bool settle(int socket, const SlotEnd& end, Scope scope, Clock::time_point closed_by) {
+  if (end.shared().run() != Run::kNone) {
+    if (owes_bytes(end) && has_lost_reader(socket, end, closed_by)) return true;
+    // The lock goes when the socket is given back.
+    if (!change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark) || !end_run(socket, end)) return false;
+  }
+  if (end.shared().run() != Run::kNone || end.shared().has_left()) return true;
+  const bool is_all_over = scope == Scope::kChannel || end.peer().run() == Run::kNone;
+  change_mark(socket, F_OFD_SETLK, F_UNLCK, is_all_over ? wire::kRingsMark : wire::kWritingRingMark);
+  return true;
+}
+
+// A POSIX lock belongs to a table of descriptors, and goes when any descriptor of its file is closed there.
+// Other errands borrow and close the same sockets, so `work` gets a thread with an empty table of its own.
+// That also keeps two of the agent's recalls apart. False if there is no such thread.
+bool with_own_descriptors(const std::function<void()>& work) try {
+  bool has_table = false;
+  std::jthread([&] {
+    has_table = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+    if (has_table) work();
+  }).join();
+  return has_table;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace
+
+std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope) {
+  if (ends.empty()) return {};
+  const Clock::time_point closed_by = Clock::now() + kClosing;
+  std::vector<SlotEnd> unfinished;
+  bool has_had_all = true;
+  const auto recall_all = [&] {
+    const Lender lender(process.pid());
+    for (const SlotEnd& end : ends) {
+      bool is_settled = true;
+      const Loan loan =
+          with_loan(lender, end, [&](int socket) { is_settled = settle(socket, end, scope, closed_by); });
+      has_had_all &= loan == Loan::kMade || end.shared().has_left();
+      if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
+    }
+  };
+  if (!with_own_descriptors(recall_all)) return ends;
+  if (has_had_all || !process.is_ending()) return unfinished;
+  channel::Header& header = ends.front().memory->header;
+  if ((header.state.load() & Header::kSealed) == 0)
+    header.state.fetch_or(Header::died(static_cast<int>(ends.front().side)));
+  return {};
+}
+
+void release_to_heirs(const std::set<pid_t>& candidates, std::vector<SlotEnd> ends) {
+  std::erase_if(ends, [](const SlotEnd& end) {
+    return end.shared().run() != Run::kNone && channel::has_unread(end.outgoing());
+  });
+  if (ends.empty()) return;
+  with_own_descriptors([&] {
+    for (auto next = candidates.rbegin(); next != candidates.rend() && !ends.empty(); ++next) {
+      const Lender lender(*next);
+      std::erase_if(ends, [&](const SlotEnd& end) {
+        const auto release = [&](int socket) {
+          if (end.shared().run() == Run::kWriterRecalls) end.shared().set_run(Run::kPartlyRecalled);
+          settle(socket, end, Scope::kSlot, {});
+        };
+        return with_loan(lender, end, release) == Loan::kMade;
+      });
+    }
+  });
+}
+
+}  // namespace nearwire::agent

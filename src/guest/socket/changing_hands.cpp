@@ -1,0 +1,135 @@
+#include "guest/socket/changing_hands.hpp"
+
+#include <sys/ioctl.h>
+
+#include "guest/link/session.hpp"
+#include "guest/socket/arrival.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/peers_death.hpp"
+#include "guest/socket/resetting.hpp"
+#include "guest/socket/tcp_state.hpp"
+#include "guest/sys/marks.hpp"
+#include "protocol/wire/rousing.hpp"
+#include "protocol/wire/unread_reset.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// The signal may end a sleep of the holder's with EINTR, so the agent has this long to do without it.
+constexpr int64_t kAgentsStart = 50 * kMillisecond;
+
+// The agent ends a killed holder's run once it has found the socket in another process.
+constexpr int64_t kAgentsSearch = 500 * kMillisecond;
+
+void rouse_holder(int process) {
+  siginfo_t info = wire::rousing(wire::kFromRelative, wire::kAlways, 0);
+  if (process > 0) sys(SYS_rt_sigqueueinfo, process, wire::kRousingSignal, &info);
+}
+
+// See Holders::close_duplicate. Its own mark is back before the other goes.
+bool is_holder_between_marks(int descriptor) {
+  return find_mark(descriptor, {wire::kHandedOnMark.start + 2, wire::kMarkValues - 2}) ||
+         find_mark(descriptor, wire::kSettledHolderMark);
+}
+
+// The holder that had the slot was killed. If its run was open, nobody can put its ring's bytes before the
+// next.
+void take_over_from_dead_holder(Socket& socket) {
+  const int descriptor = socket.descriptor;
+  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor))
+    reset_connection(socket, descriptor);
+  remove_lasting_marks(descriptor, wire::kRingsMark);
+}
+
+bool awaits_bytes(const Socket& socket) {
+  return (has_unread_in_ring(socket) || is_being_recalled(socket)) && awaits_peers_run(socket) &&
+         poll_now(socket.descriptor, 0) == 0;
+}
+
+void await_peers_recall(Socket& socket, Patience& patience) {
+  for (bool has_asked = false;; has_asked = true) {
+    if (!has_asked || patience.is_time_to_ask()) {
+      const Locked locked(process_lock);
+      ask_for_recall(socket);
+    }
+    if (!awaits_bytes(socket)) return patience.renew();
+    if (socket.has(Fact::kHasAwaitedPeer) || !patience.nap()) return socket.note(Fact::kHasAwaitedPeer);
+  }
+}
+
+}  // namespace
+
+bool end_other_holders_rings(Socket& socket) {
+  const int descriptor = socket.descriptor;
+  const wire::RecallSocket request{.cookie = cookie_of(descriptor)};
+  bool has_agent = true;
+  for (Patience patience(Patience::kForOwnRun); find_mark(descriptor, wire::kRingsMark);) {
+    const bool may_write = !find_mark(descriptor, wire::kWritingRingMark);
+    if (may_write && patience.spent() > Patience::kForPeersRun) {
+      // What that holder's ring still has can no longer come, and it may have taken the socket's one error.
+      if (tcp_state(descriptor) == TcpState::kClosed && (poll_now(descriptor, 0) & POLLERR) == 0)
+        hold_error(socket, ECONNRESET);
+      break;
+    }
+    const auto holder = find_mark(descriptor, wire::kSettledHolderMark);
+    if (patience.is_time_to_ask()) {
+      has_agent = tell_agent_without_session(&request, sizeof request);
+      if (holder && !may_write && (!has_agent || patience.spent() > kAgentsStart))
+        rouse_holder(holder->process);
+    }
+    if (!holder && socket.holders.has_relatives() && !find_mark(descriptor, wire::kRecallMark) &&
+        !is_holder_between_marks(descriptor) && (!has_agent || patience.spent() > kAgentsSearch))
+      return take_over_from_dead_holder(socket), true;
+    if (!patience.nap()) return false;
+  }
+  return true;
+}
+
+// A holder that takes a slot sets kRingsMark and then looks for other holders. This does the two the other
+// way round.
+bool join_holders(Socket& socket) {
+  const int descriptor = socket.descriptor;
+  const bool is_marked = set_process_mark(descriptor, wire::kHolderMark);
+  if (!end_other_holders_rings(socket)) return false;
+  set_process_mark(descriptor, wire::kSettledHolderMark);
+  if (in_vfork_child(front::this_thread())) return true;  // whose marks are not its parent's
+  const Locked locked(process_lock);
+  socket.holders.end_idleness();
+  if (!is_marked) socket.holders.disown(descriptor);
+  refresh_path(socket);
+  post_news(socket, SocketNews::kLeftSlot);
+  return true;
+}
+
+void give_to_kernel(Socket& socket, Patience& patience) {
+  if (!begin_holding(socket)) reset_connection(socket, socket.descriptor);
+  if (socket.slot.load() == nullptr) return;
+  look_for_death(socket);
+  lock_and_end_rings(socket, Cause::kChoice);
+  end_run_beside_writers(socket);
+  await_peers_recall(socket, patience);
+  lock_and_settle(socket);
+}
+
+void hand_over(Socket& socket, Patience& patience) {
+  if (const Locked locked(process_lock); socket.slot.load() != nullptr) stamp_end(socket);
+  give_to_kernel(socket, patience);
+  if (socket.slot.load() != nullptr) {
+    look_for_death(socket);
+    if (const Locked locked(process_lock); socket.slot.load() != nullptr) fail_if_bytes_are_stranded(socket);
+    lock_and_settle(socket);
+    remove_lasting_marks(socket.descriptor, wire::kRingsMark);
+  }
+  learn_of_reset_before_dump(socket);
+  learn_of_relatives_error(socket);
+  const int error = held_error(socket);
+  if (error == 0 || error == EPIPE || leave_error_in_kernel(socket, error)) return;
+  // A reset would drop the peer's last bytes. With its FIN behind them, a holder outside Nearwire reads what
+  // it would have if the peer had died a moment sooner.
+  if (queued_bytes(socket.descriptor, FIONREAD) == 0 || socket.has(Fact::kWasReset))
+    return reset_connection(socket, socket.descriptor);
+  set_option(socket.descriptor, SOL_SOCKET, wire::kUnreadResetOption, 1);
+  set_lasting_mark(socket.descriptor, wire::kInheritedMark);
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,142 @@
+#include "guest/socket/peers_death.hpp"
+
+#include "guest/link/notices.hpp"
+#include "guest/socket/resetting.hpp"
+#include "guest/socket/run.hpp"
+#include "guest/socket/tcp_state.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// By its own count, which it gives after each read of its kernel's queue.
+bool has_peer_read_everything(const Socket& socket, channel::Slot& slot) {
+  const channel::Ring& outgoing = socket.outgoing(slot);
+  return !has_unread(outgoing) && socket.out.tcp.known && outgoing.tcp_taken.load() == socket.out.tcp.bytes;
+}
+
+void end_rings_at_next_call(Socket& socket) {
+  if (socket.slot.load() == nullptr || socket.has(Fact::kKernelHasEnded)) return;
+  socket.note(Fact::kKernelHasEnded);
+  post_news(socket, SocketNews::kUnsettled);
+}
+
+// A socket that has the peer's FIN is writable, and hangs up only once it has sent its own.
+uint32_t as_after_fin(const Socket& socket, uint32_t events) {
+  return events & ~(POLLERR | (socket.has(Fact::kShutForWriting) ? 0 : POLLHUP));
+}
+
+}  // namespace
+
+bool has_peer_closed(Socket& socket) {
+  if (socket.has(Fact::kPeerHasClosed)) return true;
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr || socket.has(Fact::kHasFailed) || socket.has(Fact::kWasReset) ||
+      socket.error.load() != 0)
+    return false;
+  const channel::End& peers = peers_end(socket);
+  if (peers.run() == Run::kNone || peers.has_left() || peers.always_resets.load() != 0 ||
+      !has_peer_read_everything(socket, *slot) || !socket.mapping->has_peer_been_killed())
+    return false;
+  socket.note(Fact::kPeerHasClosed);
+  post_news(socket, SocketNews::kUnsettled);
+  return true;
+}
+
+void take_reset_for_fin(Socket& socket) {
+  int error = 0;
+  const MayTakeError taking(socket);
+  if (get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) && error != 0 && error != ECONNRESET)
+    hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
+}
+
+// The agent may freeze the ring once more, if it has yet to hear of the death.
+bool thaw_ring(Socket& socket) {
+  channel::Reader& ring = socket.in.ring;
+  tcp_info info{};
+  if (socket.slot.load() == nullptr || !is_frozen(ring.ring()) || !has_unread(ring.ring()) ||
+      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
+    return false;
+  const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
+  const uint32_t sent = socket.has(Fact::kWasThawed) ? 0 : arrived - ring.ring().tcp_taken.load();
+  socket.note(Fact::kWasThawed);
+  if (!ring.collect() || !ring.thaw(sent)) socket.note(Fact::kRingIsNonsense);
+  return true;
+}
+
+void note_write_to_closed_peer(Socket& socket) {
+  if (!has_unread_in_ring(socket)) take_reset_for_fin(socket);
+  if (socket.error.load() == 0) hold_error(socket, EPIPE);
+  socket.note(Fact::kShutForWriting);
+}
+
+uint32_t events_after_death(Socket& socket, uint32_t events) {
+  if (socket.has(Fact::kPeerHasClosed)) return as_after_fin(socket, events);
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return events;
+  const auto has_ended = [&] {
+    // poll needs no lock of the kernel's socket, which a call that waits for a page may hold.
+    return poll_now(socket.descriptor, POLLRDHUP) != 0 &&
+           peers_stream_has_ended(tcp_state(socket.descriptor));
+  };
+  if ((events & POLLERR) != 0) {
+    if ((events & POLLHUP) == 0 || !has_ended()) return events;
+    const bool is_fin = has_peer_closed(socket);
+    end_rings_at_next_call(socket);
+    return is_fin ? as_after_fin(socket, events) : events;
+  }
+  // Otherwise the kernel may just have bytes. The agent seals a dead peer's rings a moment before it posts
+  // the notice.
+  const channel::Ring& incoming = socket.incoming(*slot);
+  const bool may_be_fin = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(incoming) ||
+                          channel::Tail{incoming.tail.load()}.sealed();
+  if (!may_be_fin || has_peer_announced_end(socket) || !has_ended() || has_peer_announced_end(socket))
+    return events;
+  const bool is_lost = has_bytes_at_stake(socket);
+  end_rings_at_next_call(socket);
+  return events | (is_lost ? POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM | POLLRDHUP | POLLERR | POLLHUP : 0);
+}
+
+bool has_bytes_at_stake(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr && has_unread(socket.outgoing(*slot)) && own_end(socket).run() != Run::kNone &&
+         !has_peer_announced_end(socket) && !socket.mapping->may_be_parted() && !socket.has(Fact::kHasFailed);
+}
+
+void fail_if_bytes_are_stranded(Socket& socket) {
+  if (!has_unread(socket.in.ring.ring())) return;
+  const channel::End& peers = peers_end(socket);
+  const bool is_recalled = is_frozen(socket.in.ring.ring()) && !socket.has(Fact::kPeerHasClosed);
+  const bool will_be = peers.run() != Run::kNone && !peers.has_left() && !socket.mapping->has_peer_died() &&
+                       !socket.has(Fact::kKernelHasEnded);
+  if (is_recalled || will_be) return;
+  socket.note(Fact::kRingIsNonsense);
+  socket.forget(Fact::kPeerHasClosed);
+  const bool has_error =
+      (poll_now(socket.descriptor, 0) & POLLERR) != 0 && !fin_hides_errors(socket.descriptor);
+  has_error ? socket.note(Fact::kWasReset) : reset_connection(socket, socket.descriptor);
+}
+
+void look_for_death(Socket& socket) {
+  front::this_thread().looked_for_death_at = rough_now();
+  if (const uint32_t events = poll_now(socket.descriptor, POLLRDHUP); events != 0)
+    events_after_death(socket, events);
+  handle_agent_notices();
+}
+
+// Unlike getpeername, this option still names the peer of a connection that has ended.
+long get_closed_peers_name(const Call& call) {
+  sockaddr_in6 name{};
+  socklen_t size = sizeof name;
+  int room = 0;
+  sys(SYS_getsockname, call.arg[0], &name, &size);
+  if (const long result = sys(SYS_getsockopt, call.arg[0], SOL_SOCKET, SO_PEERNAME, &name, &size))
+    return result;
+  if (!copy(&room, pointer<void>(call.arg[2]), sizeof room)) return -EFAULT;
+  if (room < 0) return -EINVAL;
+  return copy(pointer<void>(call.arg[1]), &name, std::min<size_t>(room, size)) &&
+                 copy(pointer<void>(call.arg[2]), &size, sizeof size)
+             ? 0
+             : -EFAULT;
+}
+
+}  // namespace nearwire::guest

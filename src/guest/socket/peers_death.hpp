@@ -1,0 +1,54 @@
+// A killed peer's kernel knows nothing of rings, so it may end the connection in the wrong way.
+//
+//   The peer          TCP would give  Its kernel sends             The guest then
+//   had read all      an end of file  a reset, if it was in a run  takes the error, and shows a FIN (here)
+//   had bytes unread  a reset         a FIN, if it was in none     recalls them, and holds the error
+//   (run.cpp)
+//
+// The first needs proof of the death, since a reset from anywhere else must stay one. Without proof, or for a
+// holder outside Nearwire, the mistake is a reset and never an end of file. None of this needs a lock.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// For a socket that the kernel has closed. Whether that stands for the peer's FIN. If so, it is noted as
+// Fact::kPeerHasClosed, and stays so until the program writes or shuts down.
+bool has_peer_closed(Socket& socket);
+
+// For such a socket, once its ring has been read. The kernel then gives every holder an end of file.
+void take_reset_for_fin(Socket& socket);
+
+// For such a socket, with the receiving turn and the kernel's queue empty. A peer that is killed in its own
+// recall leaves the rest in the frozen ring. True if those bytes are now to be read there.
+bool thaw_ring(Socket& socket);
+
+// The first write behind a FIN succeeds, and draws a reset.
+void note_write_to_closed_peer(Socket& socket);
+
+// Gives `events`, which the kernel has just reported, as TCP would have. If they show an error, or a FIN that
+// the peer's guest did not announce, the next call ends the rings first.
+uint32_t events_after_death(Socket& socket, uint32_t events);
+
+// Whether a FIN would mean that the peer has died on unread bytes.
+bool has_bytes_at_stake(const Socket& socket);
+
+// Before a write behind bytes that the reader has left unread for a while. A program that only writes would
+// otherwise depend on the agent for the news of a death.
+inline bool is_time_to_look_for_death(const channel::Ring& outgoing, int64_t now) {
+  constexpr int64_t kInterval = 200 * kMicrosecond;  // for the thread, over all its sockets
+  return now - rough_time_of(stamp_of(outgoing)) >= kInterval &&
+         now - front::this_thread().looked_for_death_at >= kInterval;
+}
+// With no lock held.
+void look_for_death(Socket& socket);
+
+// getpeername for Fact::kPeerHasClosed.
+long get_closed_peers_name(const Call& call);
+
+// With process_lock and the slot, before another holder may read. Nobody will recall the bytes of a writer
+// that has died or failed, so that holder must get an error in their place. As a rule the kernel has one.
+void fail_if_bytes_are_stranded(Socket& socket);
+
+}  // namespace nearwire::guest

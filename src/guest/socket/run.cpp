@@ -1,0 +1,194 @@
+#include "guest/socket/run.hpp"
+
+#include <sys/ioctl.h>
+
+#include "guest/link/session.hpp"
+#include "guest/socket/buffer_size.hpp"
+#include "guest/socket/guard.hpp"
+#include "guest/socket/resetting.hpp"
+#include "guest/socket/tcp_state.hpp"
+#include "protocol/wire/recall.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+struct SystemCalls {
+  template <typename... Arguments>
+  static long call(long number, Arguments... arguments) {
+    return sys(number, arguments...);
+  }
+};
+
+class WritersSocket : public wire::RecallingSocket<SystemCalls> {
+ public:
+  WritersSocket(Socket& socket, int descriptor)
+      : RecallingSocket(descriptor), socket_(socket), descriptor_(descriptor) {}
+
+  // The ring's limit leaves room to spare, unless the peer's window makes for very small packets.
+  long send(std::span<iovec> pieces) {
+    long result = RecallingSocket::send(pieces);
+    if (const uint32_t size = result == 0 ? kSendBuffer.size(descriptor_) : 0;
+        size != 0 && kSendBuffer.grow_towards(descriptor_, size + size / 2) > size)
+      result = RecallingSocket::send(pieces);
+    sent_ += std::max(result, 0L);
+    return result;
+  }
+
+  void reset() { reset_connection(socket_, descriptor_); }
+
+  void restore_linger() {
+    if (!std::exchange(has_restored_linger_, true)) put_linger_back(descriptor_, socket_.options.on_close);
+  }
+
+  // It has, if this party ended the run.
+  [[nodiscard]] bool has_restored_linger() const { return has_restored_linger_; }
+  [[nodiscard]] uint32_t sent() const { return sent_; }
+
+ private:
+  Socket& socket_;
+  int descriptor_;
+  uint32_t sent_ = 0;
+  bool has_restored_linger_ = false;
+};
+
+// The totals have each byte once, where the program wrote it. The kernel's counts have these again.
+void count_recalled(Socket& socket, uint32_t count) {
+  socket.flow.recalled_bytes += count;
+  socket.out.tcp.add(count);
+  socket.flow.rerouting.last_sent = {};
+  socket.out.kernel_has_room.store(false);
+}
+
+// The kernel counts a FIN among the bytes that it has received.
+bool has_fin(const Socket& socket, int descriptor) {
+  if (!socket.in.tcp.known || socket.in.tcp.calls != 0) return fin_hides_errors(descriptor);
+  tcp_info info{};
+  get_option(descriptor, IPPROTO_TCP, TCP_INFO, info);
+  const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
+  return arrived == socket.in.tcp.bytes + queued_bytes(descriptor, FIONREAD) + 1;
+}
+
+// A reader that dies outside a run of its own sends a FIN, since its kernel knows nothing of the ring. The
+// bytes have met a closed socket, or would have, and its reset gives a reader no error behind that FIN.
+bool has_reader_died_on_bytes(const Socket& socket, int descriptor) {
+  return !has_peer_announced_end(socket) && !socket.mapping->may_be_parted() &&
+         !socket.has(Fact::kHasFailed) && socket.error.load() == 0 &&
+         (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) != 0 &&
+         (queued_bytes(descriptor, SIOCOUTQ) != 0 || tcp_state(descriptor) == TcpState::kClosed) &&
+         has_fin(socket, descriptor);
+}
+
+void report_dead_reader(Socket& socket, int descriptor) {
+  const TakingStep taking(socket);
+  pollfd answer{descriptor, 0, 0};
+  sys(SYS_poll, &answer, 1, 1);
+  int error = 0;
+  get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
+  hold_taken_error(
+      socket, error == 0 || error == EPIPE ? ECONNRESET : static_cast<int>(-as_reported(socket, -error)));
+}
+
+// After an unseen close the number may be another socket's.
+int descriptor_for_recall(const Socket& socket, bool has_bytes) {
+  const bool is_sure =
+      !(has_bytes || may_call_unseen) || cookie_of(socket.descriptor) == socket.identity.cookie;
+  return is_sure ? socket.descriptor : -1;
+}
+
+Recall recall_bytes(Socket& socket, WritersSocket& kernel, int descriptor) {
+  socket.out.ring.publish_unknown();
+  const TakingStep taking(socket);
+  const Recall outcome = channel::recall(socket.mapping->view, socket.out.ring.ring(), own_end(socket),
+                                         Run::kWriterRecalls, kernel);
+  if (kernel.sent() != 0) count_recalled(socket, kernel.sent());
+  if (kernel.taken_error() != 0 && outcome == Recall::kDone)
+    hold_taken_error(socket, static_cast<int>(-as_reported(socket, -kernel.taken_error())));
+  if (socket.out.tcp.known && socket.out.tcp.calls == 0) socket.out.ring.publish_sent(socket.out.tcp.bytes);
+  notify_peer(socket);
+  return outcome;
+}
+
+void learn_of_agents_recall(Socket& socket, const WritersSocket& kernel, int descriptor) {
+  const channel::End& own = own_end(socket);
+  if (const std::optional<uint32_t> given = kernel.given()) {
+    const uint64_t most = socket.out.ring_bytes - socket.flow.recalled_bytes;
+    if (const uint32_t count = std::min<uint64_t>(*given - own.given.load(), most))
+      count_recalled(socket, count);
+  } else if (const int error = own.taken_error.load(); error != 0 && descriptor >= 0) {
+    hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
+  }
+}
+
+}  // namespace
+
+bool begin_run(Socket& socket, uint32_t given) {
+  if (socket.out.has_run || !channel::begin_run(socket.out.ring.ring(), own_end(socket), given)) return false;
+  socket.out.has_run = true;
+  return set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
+}
+
+Recall end_run(Socket& socket) {
+  if (!socket.out.has_run) return Recall::kDone;
+  socket.out.tcp.is_confirmed = false;
+  channel::Ring& ring = socket.out.ring.ring();
+  const bool has_bytes = has_unread(ring);
+  const int descriptor = descriptor_for_recall(socket, has_bytes);
+  WritersSocket kernel(socket, descriptor);
+  const Recall outcome =
+      has_bytes && own_end(socket).run() != Run::kNone
+          ? recall_bytes(socket, kernel, descriptor)
+          : channel::recall(socket.mapping->view, ring, own_end(socket), Run::kWriterRecalls, kernel);
+  if (outcome == Recall::kBusy || outcome == Recall::kNoRoom) return outcome;
+  if (!kernel.has_restored_linger()) learn_of_agents_recall(socket, kernel, descriptor);
+  if (has_bytes && has_reader_died_on_bytes(socket, descriptor)) report_dead_reader(socket, descriptor);
+  kernel.restore_linger();
+  socket.out.has_run = false;
+  return Recall::kDone;
+}
+
+void abandon_run(Socket& socket) {
+  reset_connection(socket, socket.descriptor);
+  socket.out.has_run = false;
+}
+
+bool pass_recalled(Socket& socket) {
+  if (!is_frozen(socket.in.ring.ring())) return true;
+  if (peers_end(socket).run() != Run::kNone) return false;
+  socket.in.ring.skip_recalled();
+  return true;
+}
+
+bool has_unread_in_ring(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr && has_unread(socket.incoming(*slot)) && !is_frozen(socket.incoming(*slot));
+}
+
+bool is_being_recalled(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return false;
+  const channel::Ring& ring = socket.incoming(*slot);
+  return is_frozen(ring) && has_unread(ring) &&
+         __atomic_load_n(&socket.in.tcp.bytes, __ATOMIC_RELAXED) == ring.tcp_taken.load();
+}
+
+bool awaits_peers_run(const Socket& socket) {
+  const channel::End& peers = peers_end(socket);
+  return peers.run() != Run::kNone && !peers.has_left() && !socket.mapping->may_be_parted() &&
+         !socket.has(Fact::kKernelHasEnded);
+}
+
+void await_recalled_bytes(const Socket& socket) {
+  const auto is_sending = [&] {
+    return awaits_peers_run(socket) && peers_end(socket).run() != Run::kPartlyRecalled;
+  };
+  while (is_being_recalled(socket) && (is_sending() || poll_now(socket.descriptor, POLLIN) == 0) &&
+         socket.mapping->nap_within_ration()) {
+  }
+}
+
+void ask_for_recall(const Socket& socket) {
+  if (socket.slot.load() == nullptr || !awaits_peers_run(socket) || socket.mapping->sealed()) return;
+  tell_agent(wire::Recall{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
+}
+
+}  // namespace nearwire::guest

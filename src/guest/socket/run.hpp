@@ -1,0 +1,39 @@
+// The guest's side of a run on a ring, and of the recall that ends it (protocol/channel/recall.hpp).
+#pragma once
+
+#include "guest/socket/socket.hpp"
+#include "protocol/channel/recall.hpp"
+
+namespace nearwire::guest {
+
+using channel::Recall;
+using channel::Run;
+
+// These need the sending turn, and a slot.
+
+// `given` is the kernel's count of the bytes that it has taken to send. False if the ring must stay unused.
+bool begin_run(Socket& socket, uint32_t given);
+// Before the kernel's socket sends anything, or reaches a holder that might. It never waits. If the run is
+// over, the socket may hold an error that this has met.
+Recall end_run(Socket& socket);
+// For a run that cannot be ended. The connection fails visibly.
+void abandon_run(Socket& socket);
+
+// With the receiving turn, and a slot. Passes bytes whose recall is over. False if the ring is still frozen.
+bool pass_recalled(Socket& socket);
+
+// The rest need no lock.
+
+// Whether the socket has a slot, and bytes that are to be read in its ring.
+bool has_unread_in_ring(const Socket& socket);
+// Whether bytes have left the ring, and no read has met them in the kernel's queue yet.
+bool is_being_recalled(const Socket& socket);
+// Whether the peer may still end its run, as far as this end can come to see.
+bool awaits_peers_run(const Socket& socket);
+// For a call that must not block, and would miss bytes that the program may have seen. It waits a moment.
+void await_recalled_bytes(const Socket& socket);
+
+// Asks the agent to end the peer's run, in case the peer makes no call. With process_lock.
+void ask_for_recall(const Socket& socket);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,68 @@
+// One end of a slot: what its guest, the peer's guest and the agent must know of it, away from the data path.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/channel/atomic.hpp"
+
+namespace nearwire::channel {
+
+// Whether the end's guest uses the slot. The agent gives a slot out again once both ends have left.
+//
+//   From       To         By         When
+//   kGranted   kAttached  its guest  it takes the slot
+//   any        kLeft      its guest  it declines the slot, or will never touch it again
+enum class Hold : uint8_t { kGranted, kAttached, kLeft };
+
+// The run on the ring that the end writes. In every state but kNone its socket resets on close, and sends
+// nothing but recalled bytes (recall.hpp).
+//
+//   From                       To              By          When
+//   kNone                      kRunning        its guest   TCP is empty, and the reader has armed the ring
+//   kRunning, kPartlyRecalled  kWriterRecalls  its guest   it is about to use TCP, or has met a seal
+//   kRunning, kPartlyRecalled  kAgentRecalls   the agent   it has sealed the ring and borrowed the socket
+//   kAgentRecalls              either of them  either      that agent has died
+//   either of them             kPartlyRecalled that party  the socket has no room for the rest
+//   either of them             kNone           that party  the kernel has every byte, or the socket has
+//   failed
+enum class Run : uint8_t { kNone, kRunning, kWriterRecalls, kAgentRecalls, kPartlyRecalled };
+
+// A Run, and above it a count of its changes. So nobody takes a living agent's recall for a dead one's.
+struct RunWord {
+  static constexpr uint8_t kStep = 8;
+
+  uint8_t word;
+
+  [[nodiscard]] Run run() const { return static_cast<Run>(word % kStep); }
+  [[nodiscard]] uint8_t then(Run next) const {
+    return (word / kStep + 1) * kStep + static_cast<uint8_t>(next);
+  }
+};
+
+// A flag is set if it is not 0.
+struct End {
+  Atomic<Hold> hold;
+  Atomic<uint8_t> run_word;
+  // Agent: it has the socket for a moment. It sets this and then looks for Hold::kLeft, and a guest that
+  // leaves does the two the other way round. So as a rule no loan outlasts the program's own close.
+  Atomic<uint8_t> is_borrowed;
+  // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
+  Atomic<uint8_t> awaits_room;
+  Atomic<uint8_t> has_dialled;    // guest: this end began the connection
+  Atomic<uint8_t> always_resets;  // guest: the program itself has asked for a reset on close
+  Atomic<uint8_t> has_ended;      // guest: it is about to close or shut down, and has set `ended_at`
+  Atomic<uint8_t> taken_error;    // agent: an errno that its recall has taken from the socket
+  Atomic<int32_t> descriptor;     // of the socket in its process. Set by the agent, kept current by the guest
+  Atomic<uint32_t> given;         // guest: the kernel's count of the bytes given to TCP, as the run began
+  uint64_t cookie;                // SO_COOKIE of the socket. Set by the agent
+  uint16_t ports[2];              // agent: the socket's own port and its peer's
+  Atomic<uint32_t> ended_at;      // guest: it only orders the peer's events
+  uint64_t proof;                 // agent: lets its successor check that an agent wrote the rest
+
+  [[nodiscard]] Run run() const { return RunWord{run_word.load()}.run(); }
+  [[nodiscard]] bool has_left() const { return hold.load() == Hold::kLeft; }
+  // For the party whose turn it is by the table above.
+  void set_run(Run next) { run_word.store(RunWord{run_word.load()}.then(next)); }
+};
+
+}  // namespace nearwire::channel

@@ -1,0 +1,256 @@
+// The recall (src/protocol/channel/recall.hpp), in one direction. switch.pml has the arming and the wake-ups.
+//
+// The writer sends each byte by ring or by TCP, and closes. It may be killed at any step, and its send buffer
+// may be full for a while. The agent seals and recalls at any moment, may be killed and succeeded, and may then
+// part the memory as a migration does. With OUTSIDER, a process that knows nothing of rings reads too.
+//
+// Every byte must come once and in order, and an end of file only after the last. A killed writer's guest
+// reader must get that end of file, and no reset, unless the ring had been sealed.
+
+#ifndef BYTES
+#define BYTES 2
+#endif
+
+#define NONE 0
+#define RUNNING 1
+#define WRITER_RECALLS 2
+#define AGENT_RECALLS 3
+#define PARTLY 4
+
+typedef Memory {
+  byte written, consumed, taken, given, state;
+  bit frozen, sealed, armed, is_final, has_died;
+  byte bytes[BYTES];
+}
+Memory memory[2];
+bit parted;
+#define W memory[0]
+#define R memory[parted]
+
+// The count of changes in the run's word, as far as it matters: whether that is still what a party has seen.
+bit is_as_seen[2];
+#define as_seen(party) is_as_seen[party - WRITER_RECALLS]
+inline set_run(to) { W.state = to; is_as_seen[0] = 0; is_as_seen[1] = 0 }
+
+// The kernel.
+byte stream[2 * BYTES], given, arrived, queue_head;
+bit linger, fin, reset, is_released, is_closed, is_borrowed, is_locked;
+
+byte accepted, delivered;
+bit is_dead, agent_is_killed;
+
+inline deliver(value) { assert(value == delivered); delivered++ }
+inline give(value) { stream[given] = value; given++ }
+
+// The last reference has gone. A reset drops what has yet to arrive.
+inline release() {
+  if
+  :: !is_released && (is_closed || is_dead) && !is_borrowed ->
+     is_released = 1;
+     if :: linger -> reset = 1 :: else -> arrived = given; fin = 1 fi
+  :: else
+  fi
+}
+
+active proctype network() {
+end:
+  do :: atomic { !reset && arrived < given -> arrived++ } od
+}
+
+inline forget(party) { found = 0; next = 0; last = 0; as_seen(party) = 0 }
+
+#ifdef BUG_TAKE_FROM_LIVING_AGENT
+#define agent_is_at_work false
+#else
+#define agent_is_at_work is_locked
+#endif
+#define is_others(party) \
+  (party == AGENT_RECALLS -> found == WRITER_RECALLS : found == AGENT_RECALLS && agent_is_at_work)
+#ifdef BUG_NO_COUNT_OF_CHANGES
+#define is_unchanged(party) (W.state == found)
+#else
+#define is_unchanged(party) as_seen(party)
+#endif
+
+// The send buffer is full once at most for each party.
+inline send_again(party) {
+#ifndef BUG_START_AFRESH
+  next = given - W.given;
+#endif
+#ifndef BUG_NO_FREEZE
+  W.frozen = 1;
+#endif
+  atomic { next = W.consumed + next; last = W.written }
+  do
+  :: atomic { next < last -> give(W.bytes[next]); next++ }
+  :: atomic { next < last && !was_full -> was_full = 1; set_run(PARTLY); forget(party); goto again }
+  :: atomic { next >= last -> forget(party); break }
+  od
+}
+
+// Tries until the run is over. The agent leaves a writer's own recall to it.
+inline recall(party) {
+  skip;
+again:
+  atomic {
+    found = W.state; as_seen(party) = 1;
+    if :: found == NONE || party == AGENT_RECALLS && is_others(party) -> forget(party); goto over :: else fi
+  }
+  atomic { if :: is_others(party) -> forget(party); goto again :: else fi }
+  atomic {
+    if
+    :: is_unchanged(party) -> set_run(party); forget(party)
+    :: else -> forget(party); goto again
+    fi
+  }
+#ifdef BUG_LINGER_OFF_FIRST
+  linger = 0;
+#endif
+  if :: W.consumed != W.written -> send_again(party) :: else fi;
+  linger = 0;
+  atomic { set_run(NONE) }
+over:
+  skip
+}
+
+active proctype writer() {
+  byte found, next, last;
+  bit was_full, has_run, is_closing;
+  {
+    do
+    :: if
+       :: atomic {
+            accepted < BYTES && !has_run && W.armed && W.taken == given && arrived == given &&
+            W.state == NONE && !W.frozen ->
+            W.given = given; set_run(RUNNING); has_run = 1
+          }
+#ifndef BUG_NO_RESET_ON_CLOSE
+          linger = 1
+#endif
+       :: atomic {
+            accepted < BYTES && has_run && W.armed && !W.sealed && W.taken == W.given ->
+            W.bytes[W.written] = accepted; W.written++; accepted++
+          }
+#ifdef BUG_SPILL_BEHIND_RING
+       :: atomic { accepted < BYTES -> give(accepted); accepted++ }
+#endif
+       :: if
+          :: accepted < BYTES
+          :: atomic { W.sealed = 1; is_closing = 1 }
+          fi;
+          if
+          :: has_run -> recall(WRITER_RECALLS); atomic { linger = 0; has_run = 0 }
+          :: else
+          fi;
+          atomic {
+            if
+            :: is_closing -> is_closed = 1; release(); break
+            :: !is_closing -> give(accepted); accepted++
+            :: !is_closing  // the kernel refuses the write
+            fi
+          }
+       fi
+    od
+  } unless { is_dead };
+  atomic { forget(WRITER_RECALLS); was_full = 0; has_run = 0; is_closing = 0 }
+}
+
+active proctype killer() {
+end:
+  atomic { !is_closed -> is_dead = 1; release() }
+}
+
+active proctype reader() {
+  byte taken, skipped;
+end:
+  do
+  :: atomic { !R.frozen && R.consumed < R.written -> deliver(R.bytes[R.consumed]); R.consumed++ }
+  :: atomic { R.frozen && R.state == NONE -> R.consumed = R.written; R.frozen = 0 }
+  :: atomic { !R.armed && !R.sealed && !R.frozen && R.consumed == R.written -> R.taken = taken; R.armed = 1 }
+  :: atomic { R.armed && (R.frozen || R.consumed == R.written) -> R.armed = 0 }
+  :: atomic {
+       !R.armed && (R.frozen || R.consumed == R.written) && queue_head < arrived ->
+       deliver(stream[queue_head]); queue_head++; taken++
+     }
+  :: (R.frozen || R.consumed == R.written) && queue_head == arrived && fin ->
+     assert(delivered == accepted);
+     break
+  :: (R.frozen || R.consumed == R.written) && queue_head == arrived && reset ->
+     // The death is proved by the bell's lock, or by the agent's word from before the memory was parted.
+     if
+     :: R.state != NONE && (!R.is_final || R.has_died) ->
+        if
+#ifndef BUG_NO_THAW
+        :: R.frozen -> atomic {
+             R.consumed = R.consumed + arrived - R.taken - skipped; R.frozen = 0;
+#ifndef BUG_THAW_SKIPS_TWICE
+             skipped = arrived - R.taken
+#endif
+           }
+#endif
+        :: else -> assert(delivered == accepted); break
+        fi
+     :: else ->
+        // Only a kill beside a departure, between the seal and the writer's own last step, is a reset.
+        assert(W.sealed);
+        break
+     fi
+  od
+}
+
+#ifdef OUTSIDER
+active proctype outsider() {
+end:
+  do
+  :: atomic { queue_head < arrived -> deliver(stream[queue_head]); queue_head++ }
+  :: atomic { queue_head == arrived && fin -> assert(delivered == accepted) } break
+  od
+}
+#endif
+
+inline part_memory() {
+  memory[1].written = W.written; memory[1].consumed = W.consumed; memory[1].taken = W.taken;
+  memory[1].state = W.state; memory[1].frozen = W.frozen; memory[1].armed = W.armed;
+  memory[1].sealed = 1; memory[1].is_final = 1; memory[1].has_died = W.has_died;
+  for (next : 0 .. BYTES - 1) { memory[1].bytes[next] = W.bytes[next] }
+  next = 0;
+  parted = 1
+}
+
+inline give_back_socket() { is_locked = 0; is_borrowed = 0; release() }
+
+// A successor starts from the top.
+active proctype agent() {
+  byte found, next, last;
+  bit was_full;
+start:
+  {
+    W.sealed = 1;
+    if
+    :: atomic { !is_dead && !is_closed -> is_borrowed = 1 }
+       is_locked = 1;
+       recall(AGENT_RECALLS);
+       atomic { give_back_socket() }
+    :: skip  // the socket has gone, or the loan is refused
+    fi;
+    W.has_died = is_dead;
+#ifndef BUG_PART_BEFORE_FREEZE
+    if
+    :: !W.has_died && W.state != NONE && W.consumed != W.written -> W.frozen = 1
+    :: else
+    fi;
+#endif
+    W.is_final = 1;
+    d_step { part_memory() }
+  } unless {
+    atomic {
+      agent_is_killed ->
+      agent_is_killed = 0; give_back_socket(); forget(AGENT_RECALLS); was_full = 1; goto start
+    }
+  }
+}
+
+active proctype agents_killer() {
+end:
+  atomic { !parted -> agent_is_killed = 1 }
+}
