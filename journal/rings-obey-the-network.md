@@ -86,3 +86,10 @@ So an idle connection still reads `blocked` after its rule has gone, until it is
 - A blocked connection that offered again read `peer: blocked by the network` now and then, although neither end is to blame.
 - We hoped that this would cure [the unseen firewall that forgets](bugs/unseen_firewall_forgets_connection_on_rings.md). It gives no event, and each connection has an entry of its own there,
   so no probe can stand for another.
+
+## A host with no legacy rules
+
+The first version gave each namespace a job every 200 ms, even where the kernel had none of the modules and so nothing to compare. A test on the emulator then failed once:
+it traces the agent during a hand-back, and the guest's 5 s ran out before the agent got to it. It failed 4 more times in about 100 runs, all under heavy load.
+In 36 further runs of each build, none failed, and the traced hand-back took a mean of 0.51 s with those jobs, 0.32 s without them, and 0.32 s on 0.5.0. So the watch now asks once for the modules.
+That the jobs caused the long stalls too is an inference, since no stall came while stacks were being taken.

@@ -11,6 +11,7 @@
 #include <linux/netfilter_ipv4/ip_tables.h>
 #include <linux/netfilter_ipv6/ip6_tables.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -18,6 +19,8 @@
 
 namespace nearwire::sockets {
 namespace {
+
+constexpr const char* kSetsModule = "/sys/module/ip_set";
 
 void mix(size_t& digest, const void* bytes, size_t size) {
   digest = digest * 31 + std::hash<std::string_view>()({static_cast<const char*>(bytes), size});
@@ -98,11 +101,16 @@ void mix_sets(size_t& digest, Netlink& netlink) {
 
 }  // namespace
 
+bool LegacyRules::may_exist() {
+  return std::ranges::any_of(std::array{Ipv4::kModule, Ipv6::kModule, kSetsModule},
+                             [](const char* module) { return access(module, F_OK) == 0; });
+}
+
 size_t LegacyRules::digest() {
   size_t digest = 0;
   mix_tables<Ipv4>(digest, netns_, table_lists_[0]);
   mix_tables<Ipv6>(digest, netns_, table_lists_[1]);
-  if (!sets_ && access("/sys/module/ip_set", F_OK) == 0)
+  if (!sets_ && access(kSetsModule, F_OK) == 0)
     base::in_netns(netns_, [this] { sets_.emplace(NETLINK_NETFILTER); });
   if (sets_) mix_sets(digest, *sets_);
   return digest;

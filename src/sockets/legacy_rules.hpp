@@ -21,6 +21,9 @@ class LegacyRules {
   // a connection's first packet meets it. This loads no module, and makes no table. It may wait for a writer.
   size_t digest();
 
+  // False if the kernel has none of their modules, so that no namespace needs a look.
+  static bool may_exist();
+
  private:
   int netns_;
   std::array<base::Descriptor, 2> table_lists_;  // of IPv4 and IPv6

@@ -76,7 +76,8 @@ void NetworkWatch::look() {
   const sockets::NetworkEvents::News news = events_.take();
   if (news.is_partial || news.namespaces.contains(events_.own_id()))
     broker_(to_broker::HostsNetworkChanged{});
-  compare(of_host_, to_broker::HostsNetworkChanged{});
+  const bool has_legacy = sockets::LegacyRules::may_exist();
+  if (has_legacy) compare(of_host_, to_broker::HostsNetworkChanged{});
   for (const auto& [vm, id] : ids_) {
     const Site& site = *sites_.at(vm);
     if (site.sessions.empty()) {
@@ -84,6 +85,7 @@ void NetworkWatch::look() {
       continue;
     }
     if (news.namespaces.contains(id)) broker_(to_broker::NetworkChanged{vm});
+    if (!has_legacy) continue;
     std::shared_ptr<Comparison>& comparison = of_vms_[vm];
     if (!comparison) {
       comparison = std::make_shared<Comparison>(
