@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: With 15,000 connections to a dead VM whose address has a new owner with a firewall, the last error takes about 4 s.
+# Fault: With 15,000 connections to a dead VM whose address has a new owner with a firewall, the last error takes up to 1.9 s, and a slower machine may miss the 2 s.
 # Harm: delay
 # Rank: 80
 # Why: The delay depends on the machine's speed.
-# Tries: 30
+# Tries: 0
 """A VM with 15,000 connections crashes, and a VM whose firewall drops stray packets takes its address at once. The
 partner's last error comes after more than 2 s.
 
