@@ -50,3 +50,12 @@ Each is the median of seven alternating turns of 0.25 s, on 4 cores of a shared 
 
 The last column has one sample for each path. Three runs beside compilers of low priority gave 1.26 to 1.41 for the second row, 1.01 to 1.10 for the third, and 1.33 to 1.42 for the fourth. One gave 0.96 for the fifth.
 So the goal of 1.4 with 512 is met at peak on quiet cores, and that of 1.7 with 64 is not. [What is left](cost-of-a-blocking-thread.md) is mostly the kernel's wake-up and switch.
+
+## A closed pipe's number
+
+One run of the test that writes to the pipe and closes it left 125 of 128 threads asleep, with their lookout in the kernel's `poll`. A woken `poll` looks its
+descriptors up again by number. The guest's own new descriptors take the lowest free number for a moment, so the lookout can meet an epoll set there in place of `POLLNVAL`, and
+sleep again. Holding the guest at that moment with strace gives the same hang every time.
+
+Now the guest wakes the lookouts after each such moment. A copy of the pipe for the lookout would cost two calls whenever a company forms, and a timer would wake an idle process.
+A thread that polls a closed number by itself can still meet the guest's file. That is known only from reading, and strands no other thread.

@@ -1,10 +1,11 @@
 """Any number of threads may poll a ring socket each beside one pipe, and all of them hear the pipe."""
 
+import os
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, wait_until
+from harness import PYTHON, Process, wait_until
 
 PORT = 7000
 THREADS = 64
@@ -47,6 +48,10 @@ def use_rings_and_rest(lab, client):
     tell(client, "", "quiet")
 
 
+def is_running(task):
+    return (task / "stat").read_text().rsplit(") ", 1)[1].startswith("R")
+
+
 def await_hearing(server):
     wait_until(lambda: server.output().count("heard") >= THREADS, "every thread to hear the pipe")
 
@@ -67,6 +72,26 @@ def test_all_use_rings_and_hear_the_pipe(lab, server, statement, is_busy):
     assert "heard" not in server.output()
     tell(server, statement, "done")
     wait_until(lambda: server.output().count("heard") == THREADS * (1 + is_busy), "every thread to hear it")
+
+
+def test_all_hear_a_closed_pipe_whose_number_the_guest_has_for_a_moment(lab, server):
+    """A one-shot makes the guest open an epoll set of its own, and strace holds it there while the pipe wakes."""
+    use_rings_and_rest(lab, start_client(lab))
+    tell(server, "waits = select.epoll(); os.write(1, b'pid %d\\n' % os.getpid())", "done")
+    pid = server.output().split("pid ")[1].split()[0]
+    tracer = Process(["strace", "-etrace=epoll_create1", "-einject=epoll_create1:delay_exit=600s", f"-p{pid}"])
+    try:
+        tracer.wait_for_output("attached")
+        connection = os.readlink(f"/proc/{pid}/fd/6")
+        assert connection.startswith("socket:")
+        print("os.close(reader); waits.register(6, select.EPOLLIN | select.EPOLLONESHOT)", file=server.stdin, flush=True)
+        tracer.wait_for_output("DELAYED")
+        assert os.readlink(f"/proc/{pid}/fd/3") == "anon_inode:[eventpoll]"
+        Path(f"/proc/{pid}/fd/4").write_text("x")
+        wait_until(lambda: not any(is_running(task) for task in Path(f"/proc/{pid}/task").iterdir()), "all to sleep")
+    finally:
+        tracer.kill_group(), tracer.wait()
+    await_hearing(server)
 
 
 def test_newcomers_hear_a_new_pipe_at_the_number_that_sleepers_still_poll(lab, server):

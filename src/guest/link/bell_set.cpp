@@ -111,6 +111,16 @@ void BellSet::wake_all_locked() {
   }
 }
 
+// If either descriptor has just been moved or closed, the call finds no such registration.
+void BellSet::wake_all_unlocked() {
+  epoll_event event{kEdge, {.u64 = Tag::of(Tag::kProcessBell).value}};
+  for (const BellSet& set : bell_sets) {
+    if (set.is_taken_.load() && set.is_open_.load())
+      sys(SYS_epoll_ctl, __atomic_load_n(&set.epoll_, __ATOMIC_RELAXED), EPOLL_CTL_MOD, process_bell(),
+          &event);
+  }
+}
+
 void BellSet::remove_from_all(const Mapping& mapping) {
   for (BellSet& set : bell_sets) set.remove(mapping);
 }

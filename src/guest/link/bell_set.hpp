@@ -56,6 +56,8 @@ class BellSet {
 
   // Wakes every thread that sleeps on one. With no lock held.
   static void wake_all();
+  // The same for a caller that cannot take process_lock.
+  static void wake_all_unlocked();
 
   // These need process_lock.
   static void wake_all_locked();

@@ -45,6 +45,13 @@ Atomic<uint64_t> lookout_named_at;
 constinit Company companies[5]{};
 constexpr Company& long_sleepers = companies[0];
 
+// Those that are in the kernel's poll on their companions. No other member would notice if one slept on.
+Atomic<uint32_t> polling_lookouts;
+
+void have_lookouts_poll_again() {
+  if (polling_lookouts.load() != 0) BellSet::wake_all_unlocked();
+}
+
 // Null if all are taken.
 Company* company_for(const Companions& companions) {
   Company* vacant = nullptr;
@@ -299,7 +306,10 @@ void RingSleep::look_out(int64_t timeout) {
     was_woken_ = bells_->drain(own, in_whole_milliseconds(timeout)) > 0;
     return;
   }
+  __atomic_store_n(&after_guest_had_numbers, &have_lookouts_poll_again, __ATOMIC_RELAXED);
+  polling_lookouts.fetch_add(1);
   const Companions::Ready ready = companions_->poll_beside(bells_->descriptor(), timeout);
+  polling_lookouts.fetch_sub(1);
   was_woken_ = ready.other || ready.companion;
   if (ready.other) bells_->drain(own, 0);
   if (!ready.companion) return;
@@ -334,6 +344,7 @@ void forget_long_sleepers() {
     if (company.newest != nullptr || company.next_to_dismiss != nullptr) company = {};
   }
   if (lookouts != 0) lookouts = 0;
+  if (polling_lookouts.load() != 0) polling_lookouts.store(0);
   if (lookout_named_at.load() != 0) lookout_named_at.store(0);
 }
 

@@ -61,7 +61,9 @@ GuestTakesNumbers::GuestTakesNumbers() : is_counted_(shares_table()) {
 }
 
 GuestTakesNumbers::~GuestTakesNumbers() {
-  if (is_counted_) guests_calls.fetch_sub(1);
+  if (!is_counted_) return;
+  guests_calls.fetch_sub(1);
+  if (const auto tell = __atomic_load_n(&after_guest_had_numbers, __ATOMIC_SEQ_CST)) tell();
 }
 
 long GuestTakesNumbers::move_far(long descriptor) const {

@@ -40,6 +40,10 @@ class GuestTakesNumbers {
   bool is_counted_;
 };
 
+// Called after each of those in a process with threads, with any locks held. A poll of a number that the
+// program has closed may have met the guest's file there, and gone back to sleep.
+[[gnu::visibility("hidden")]] inline void (*after_guest_had_numbers)();
+
 // `sys`, for a call that returns a close-on-exec descriptor.
 template <typename... Arguments>
 long open_own(long number, Arguments... arguments) {
