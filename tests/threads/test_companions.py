@@ -1,5 +1,6 @@
 """Any number of threads may poll a ring socket each beside one pipe, and all of them hear the pipe."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
@@ -49,7 +50,10 @@ def use_rings_and_rest(lab, client):
 
 
 def is_running(task):
-    return (task / "stat").read_text().rsplit(") ", 1)[1].startswith("R")
+    try:
+        return (task / "stat").read_text().rsplit(") ", 1)[1].startswith("R")
+    except OSError:  # it has ended
+        return False
 
 
 def await_hearing(server):
@@ -75,20 +79,23 @@ def test_all_use_rings_and_hear_the_pipe(lab, server, statement, is_busy):
 
 
 def test_all_hear_a_closed_pipe_whose_number_the_guest_has_for_a_moment(lab, server):
-    """A one-shot makes the guest open an epoll set of its own, and strace holds it there while the pipe wakes."""
+    """A one-shot makes the guest open an epoll set, and strace holds it there while the pipe wakes."""
     use_rings_and_rest(lab, start_client(lab))
     tell(server, "waits = select.epoll(); os.write(1, b'pid %d\\n' % os.getpid())", "done")
     pid = server.output().split("pid ")[1].split()[0]
-    tracer = Process(["strace", "-etrace=epoll_create1", "-einject=epoll_create1:delay_exit=600s", f"-p{pid}"])
+    hold = "-einject=epoll_create1:delay_exit=600s"
+    tracer = Process(["strace", "-etrace=epoll_create1", hold, f"-p{pid}"])
     try:
         tracer.wait_for_output("attached")
-        connection = os.readlink(f"/proc/{pid}/fd/6")
-        assert connection.startswith("socket:")
-        print("os.close(reader); waits.register(6, select.EPOLLIN | select.EPOLLONESHOT)", file=server.stdin, flush=True)
+        sockets = [each for each in Path(f"/proc/{pid}/fd").iterdir() if "socket:" in os.readlink(each)]
+        connection = sorted(int(each.name) for each in sockets)[THREADS // 2]
+        one_shot = f"waits.register({connection}, select.EPOLLIN | select.EPOLLONESHOT)"
+        print(f"os.close(reader); {one_shot}", file=server.stdin, flush=True)
         tracer.wait_for_output("DELAYED")
         assert os.readlink(f"/proc/{pid}/fd/3") == "anon_inode:[eventpoll]"
-        Path(f"/proc/{pid}/fd/4").write_text("x")
-        wait_until(lambda: not any(is_running(task) for task in Path(f"/proc/{pid}/task").iterdir()), "all to sleep")
+        with contextlib.suppress(BrokenPipeError):  # if the lookout has woken already
+            Path(f"/proc/{pid}/fd/4").write_text("x")
+        wait_until(lambda: not any(map(is_running, Path(f"/proc/{pid}/task").iterdir())), "all to sleep")
     finally:
         tracer.kill_group(), tracer.wait()
     await_hearing(server)
