@@ -72,3 +72,12 @@ call waits. A process that has lost 64 offers within a second also leaves its no
 
 Go's own tests then finished before they were paired, as all their sockets are non-blocking. They use `NEARWIRE_EAGER=wait`, which waits
 in every call.
+
+## A child that paid and counted as a loss
+
+PostgreSQL's test once had 15% of its bytes on TCP. A backend exits without closing its socket, so it stays on trial until a slow call notices that its rings have paid.
+On a quiet machine it may make no such call. The next backend then counted a loss, and the service's level could climb to the highest and stay there.
+
+It did not show in 168 short runs. In longer runs after a stop of the agent, the TCP bytes of each run of pgbench climbed from 10 to 195 KB with no further cause, on 0.5.0 too. That rate
+would give the failed run's total. Now an exit closes an account that has paid. In three runs of 20 s each, the old build climbed again to between 22 and 166 KB, and the new one stayed under 15 KB.
+No test forces the case.

@@ -204,7 +204,9 @@ void before_exit() {
   // A peer's later bytes then meet the kernel's FIN, and are not taken for bytes that this process died on.
   // The other holders get their last chance of proof.
   for (Socket& socket : sockets) {
-    if (is_connection(socket)) stamp_end(socket), end_rings(socket);
+    if (!is_connection(socket)) continue;
+    close_account_if_paid(socket);
+    stamp_end(socket), end_rings(socket);
   }
 }
 

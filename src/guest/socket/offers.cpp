@@ -162,14 +162,6 @@ void open_account(Socket& socket) {
   offering.cost = live_mappings.empty() ? kPointsForChannel : kPointsForSlot;
 }
 
-void close_account_if_paid(Socket& socket) {
-  Offering& offering = socket.offering;
-  if (offering.cost == 0 || ring_points(socket) < offering.cost) return;
-  offering.cost = 0;
-  end_trial(offering);
-  levels().note_gain(offering.service, offering.level);
-}
-
 // NEARWIRE_EAGER must not slow a proxy that makes a connection for each request. So a process whose offers
 // keep losing leaves its non-blocking sockets to the usual rule for a while.
 class EagerLosses {
@@ -390,6 +382,14 @@ void await_room_for_burst(Mapping& mapping) {
 }
 
 }  // namespace
+
+void close_account_if_paid(Socket& socket) {
+  Offering& offering = socket.offering;
+  if (offering.cost == 0 || ring_points(socket) < offering.cost) return;
+  offering.cost = 0;
+  end_trial(offering);
+  levels().note_gain(offering.service, offering.level);
+}
 
 // The direct path sees no sizes, so a socket that has yet to be offered takes the slow path every so often.
 // Another thread may be changing the state, so no allowance is for ever.

@@ -43,6 +43,8 @@ void make_held_offers(const Arrivals& arrivals);
 void begin_service(Socket& listener);
 // As the socket closes. Tells its service whether its offer has paid.
 void judge_offer(Socket& socket);
+// At exit too. A child that has made only short calls since its rings paid would otherwise count as a loss.
+void close_account_if_paid(Socket& socket);
 // Just before the socket leaves its slot.
 void note_leaving(Socket& socket);
 // The socket changes hands (holders.hpp), and so stays on TCP for good.
