@@ -125,7 +125,9 @@ void before_exit() {
     const Locked locked(process_lock);
     // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).
     for (Socket& socket : sockets) {
-      if (!is_connection(socket) || is_kernels_alone(socket)) continue;
+      if (!is_connection(socket)) continue;
+      close_account_if_paid(socket);
+      if (is_kernels_alone(socket)) continue;
       end_rings(socket);
       if (!has_unread_in_ring(socket)) stamp_end(socket);
     }
