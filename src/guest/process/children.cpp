@@ -12,6 +12,7 @@
 #include "guest/process/vfork.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
