@@ -87,3 +87,10 @@ def test_the_asker_ends_at_a_wrong_answer_from_a_service(protocol):
             body = peer.recv(4096)[-64:]
             peer.sendall(message(protocol == "framed-service", b"HTTP/1.1 200 OK", body[:-1]))
             assert "wrong bytes" in asker.communicate(timeout=60)[1]
+
+
+def test_the_stock_shop_uses_rings_unless_it_is_drained():
+    whole, drained = rows("stock", "--only", "stock shop", *LIGHT, "--paths", "nearwire")
+    assert whole["nearwire"]["ring_percent"] > 0
+    assert drained["nearwire"]["ring_percent"] == 0
+    assert drained["nearwire"]["requests_per_second"] > 0

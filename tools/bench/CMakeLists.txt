@@ -5,7 +5,7 @@ add_library(nearwire_bench STATIC
   awkward_scenarios.cpp cold_start.cpp cpu_groups.cpp cpus.cpp dense_scenarios.cpp deploy.cpp fault_scenarios.cpp
   homes.cpp interrupt.cpp mesh_event_scenarios.cpp mesh_scenarios.cpp meter.cpp
   mover.cpp neighbours.cpp path.cpp process.cpp programs.cpp rig.cpp run.cpp runtime_scenarios.cpp server_scenarios.cpp shop.cpp socket_scenarios.cpp
-  sockmap.cpp table.cpp trial.cpp turns.cpp workload.cpp)
+  sockmap.cpp stock_scenarios.cpp table.cpp trial.cpp turns.cpp workload.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts sockmap_bpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
 target_link_libraries(nearwire_lab_parts INTERFACE nearwire_bench)
@@ -20,11 +20,12 @@ target_link_libraries(threaded-service PRIVATE larkspur_parts)
 set_target_properties(asker floor-larkspur batch-job threaded-service PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 install(TARGETS asker floor-larkspur batch-job threaded-service DESTINATION lib/nearwire)
 
-foreach(source relay.js go/catalogue.go go/grpc.go go/main.go go/mesh.go go/protocols.go)
+foreach(source go/catalogue.go go/grpc.go go/main.go go/mesh.go go/protocols.go
+               stock/Pages.java stock/fill.py stock/pages.js stock/pages.py stock/relay.js)
   configure_file(${source} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/${source} COPYONLY)
 endforeach()
 foreach(source Service.java service.js)
   configure_file(services/${source} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/${source} COPYONLY)
 endforeach()
-install(FILES relay.js services/Service.java services/service.js DESTINATION lib/nearwire)
-install(DIRECTORY go DESTINATION lib/nearwire)
+install(FILES services/Service.java services/service.js DESTINATION lib/nearwire)
+install(DIRECTORY go stock DESTINATION lib/nearwire)

@@ -137,8 +137,9 @@ Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpu
 
 std::vector<Scenario> scenarios() {
   std::vector<Scenario> all;
-  for (const auto group : {mesh_scenarios, mesh_event_scenarios, dense_scenarios, fault_scenarios,
-                           runtime_scenarios, socket_scenarios, server_scenarios, awkward_scenarios}) {
+  for (const auto group :
+       {mesh_scenarios, mesh_event_scenarios, dense_scenarios, fault_scenarios, runtime_scenarios,
+        socket_scenarios, server_scenarios, stock_scenarios, awkward_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(all));
   }
   return all;

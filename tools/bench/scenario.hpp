@@ -95,6 +95,7 @@ std::vector<Scenario> fault_scenarios();
 std::vector<Scenario> runtime_scenarios();
 std::vector<Scenario> socket_scenarios();
 std::vector<Scenario> server_scenarios();
+std::vector<Scenario> stock_scenarios();
 std::vector<Scenario> awkward_scenarios();
 
 }  // namespace nearwire::bench

@@ -3,7 +3,6 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "base/paths.hpp"
 #include "bench/neighbours.hpp"
 #include "bench/programs.hpp"
 
@@ -153,32 +152,6 @@ Cases pgbench(const Settings& settings) {
   return {stock_case({"pgbench, checked", serve, command, R"(actually processed: (\d+))"}, settings)};
 }
 
-// A request passes through HAProxy, nginx, Node and Go, and the last asks both Redis and PostgreSQL.
-Workload start_chain(const Rig& rig, uint64_t seed) {
-  constexpr lab::Vm kNginx{2};
-  constexpr lab::Vm kNode{3};
-  constexpr lab::Vm kGo{4};
-  constexpr lab::Vm kRedis{5};
-  constexpr lab::Vm kPostgres{6};
-  Processes servers = all_of(serve_redis(rig, kRedis), serve_postgres(rig, kPostgres));
-  const Words stores{write_site(rig, seed, web_options()), endpoint(kRedis.ipv4()),
-                     endpoint(kPostgres.ipv4())};
-  servers.push_back(
-      rig.serve(kGo, kServerPort, gopher(rig, "catalogue", endpoint(kGo.ipv4()), "catalogue.go") + stores));
-  servers.push_back(rig.serve(
-      kNode, kServerPort,
-      {"node", base::installed_part("relay.js"), kNode.ipv4(), kGo.ipv4(), std::to_string(kServerPort)}));
-  servers.push_back(relay_by_nginx(rig, kNginx, kNode));
-  servers.push_back(relay_by_haproxy(rig, kServerVm, kNginx, "http"));
-  return asking(rig, seed, std::move(servers), web_options());
-}
-
-// Node needs the whole warm-up to compile its code.
-Cases chain(const Settings& settings) {
-  const Subject subject{"A chain of six stock servers", {.vms = 7}, start_chain, kWebConcurrency};
-  return {load_case(subject, settings), peak_case(subject, settings)};
-}
-
 Cases go(const Settings& settings) {
   Cases cases;
   for (const Cases& each : {checked(go_subject("Go, length-prefixed RPC", "frames"), settings),
@@ -202,7 +175,6 @@ std::vector<Scenario> server_scenarios() {
       {"memcached", "memcached gets", memcached},
       {"nginx", "nginx serving 1.5 KB files", nginx},
       {"pgbench", "PostgreSQL with pgbench's select-only load", pgbench},
-      {"chain", "HAProxy, nginx, Node, Go, Redis and PostgreSQL in a chain, at 40% and at peak", chain},
       {"go", "Go clients and servers echoing 1 KiB on 64 connections", go},
       {"grpc", "Unary gRPC between Go programs, at peak and at 40%", grpc},
   };
