@@ -30,6 +30,6 @@ A call that the guest makes in steps needs a descriptor between them. [At the li
 |---|---|
 | Keep the socket by [a mapping](bugs/close_loop_takes_late_closes_number.md), and open it again for each step | Tried on a plain socket. Opening it through `/proc/self/map_files` gives `ENXIO` |
 | Have a child that shares the table raise its own limit, and make a copy above the program's | Tried on a plain socket. It works under limits of 64 and 128, and fails under 64 and 64, as in the script. Go, Node and the JVM raise the soft limit to the hard one |
-| Take any free number for the copy | Not built. It would pass the script, whose table has room, and take that number from a program that needs it |
+| Take any free number for the copy | Built. It passes the script, whose table has room, and takes that number from a program that needs it |
 | Make each step in a restartable sequence, so that a stopped thread reads the number again | Not built. A thread that is stopped as it enters the call has left the sequence |
 | A copy for every long call, from its start | [Weighed before](closing-under-a-call.md). Closing it drops the process's locks |

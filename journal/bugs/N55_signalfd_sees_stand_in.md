@@ -9,6 +9,10 @@ first, in place of the second and the third.
 
 **Not fixed.** Following every read of a file would slow them all. Giving the kernel the true signals after each handler would let a sender overtake,
 as one still can across `exec`. Doing that only for a signalfd's own signals would still let one overtake there, and would miss a signalfd that was made before
-the first thread or socket. None of these was built.
+the first thread or socket.
+
+**Attempt.** We [built the last](../alternatives/remaining-faults/README.md), and had it see every signalfd. The script passed. But beside a thread that kept sending, 237 of about 87,000 signals
+came out of order, against none on plain TCP. So it makes the fault a race, and it is not in the product. A whole cure would have the guest follow each signalfd and
+make its reads, which is a third kind of descriptor for this one case.
 
 **Test.** `tests/bugs/signals/N55_signalfd_sees_stand_in.sh` is expected to fail.

@@ -9,4 +9,7 @@
 **Fix.** None, and the bug is open. The guest could keep the program's own number until the call ends. But a program at its limit
 closes a descriptor to get one, and would then get `EMFILE` for as long as the read sleeps. [Later attempts](../accept-at-the-limit.md#two-faults-of-close-that-have-no-cure-yet) found no cure either.
 
+**Attempt.** We [built a copy at any free number](../alternatives/remaining-faults/README.md). The script passed, since its table has room. With the table full, the read gave `EBADF` as before.
+With room, the program could open 60 more files while the read slept, against 61 on plain TCP. So it swaps one wrong result for another, and it is not in the product.
+
 **Test.** `tests/bugs/descriptors/close_at_the_limit_ends_a_blocked_read.py`.

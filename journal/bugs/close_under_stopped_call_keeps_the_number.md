@@ -6,6 +6,6 @@
 
 **Cause.** The stopped thread has read the number.
 
-**Fix.** None, and the bug is open. Freeing it would send [that thread's bytes to the next file](../closing-under-a-call.md). [Later attempts](../accept-at-the-limit.md#two-faults-of-close-that-have-no-cure-yet) found no cure either.
+**Fix.** None, and the bug is open. An earlier fix did free it, after a second, and [that thread's bytes went to the next file](../closing-under-a-call.md). [Later attempts](../accept-at-the-limit.md#two-faults-of-close-that-have-no-cure-yet) found no cure either.
 
 **Test.** `tests/bugs/descriptors/close_under_stopped_call_keeps_the_number.py`.

@@ -18,3 +18,7 @@ and they would read them twice.
 **Test.** `tests/bugs/passing/outside_lockf_waits_for_marks.py`, which is expected to fail.
 
 **Since [the recall](../recall.md).** A sole holder leaves no mark. A socket that forked holders have shared still has one, and the script shows that.
+
+**Attempt.** We asked whether the recall still needs a holder's mark, and [built a fork that sets none](../alternatives/remaining-faults/README.md). The socket then counts as handed on, and only the kernel's count of
+references brings its rings back. The script passed, and so did five of six scripts about forks. But the mark is also how a child finds the holder whose ring it waits for, and learns that this has died.
+With the agent frozen, a child of `test_idle_child.py` waited for over 15 s, and in `half_closed_writers_child_reads_reset` it stayed silent. Both pass with the marks, so they stay.

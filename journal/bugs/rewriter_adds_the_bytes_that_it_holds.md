@@ -10,10 +10,10 @@ This bug is open.
 No check at either end can tell the two apart, so only TCP for every connection would be right for both.
 
 The same can happen with unlike bytes where the ends compare nothing: the last bytes went by `sendfile`, were read with `MSG_TRUNC`, or moved before the connection had its slot.
-To wait there for a write that can be compared would keep a server of files on TCP. That is reasoned, and was not built.
+We [built a wait for bytes that both ends have seen](../alternatives/remaining-faults/README.md). The script's bytes still overtook, as they must, and the benchmark's `sendfile` of 64 MiB went from 100% on rings to none. So it is not in the product.
 
 **A late reset.** The held bytes now [end the connection](../unannounced-bytes.md) if they come while the ring runs. After a spill, a seal or a close they still pass for the writer's.
 
-**What is left to try.** Only that wait, which could not cure the script's case.
+**What is left to try.** We know of nothing.
 
 **Test.** `tests/bugs/networks/rewriter_adds_the_bytes_that_it_holds.py` is expected to fail.

@@ -17,3 +17,6 @@ bytes were lost, and TCP gives the same if the peer dies a moment later.
 
 **A later attempt.** A receive timestamp would date the FIN to a nanosecond. We tried `SO_TIMESTAMPNS` on plain TCP: a read of a byte had the stamp, and neither a peek nor a read of the FIN did.
 By reasoning only, a robust futex would show the death with no system call, but each thread has one such list, and the C library owns it.
+
+**A built attempt.** We [had every write on rings poll its socket first](../alternatives/remaining-faults/README.md). All eight of the script's reads then gave the end of file.
+But Redis's gain over TCP fell from 7.09 (6.65 to 9.03) to 4.98 (4.28 to 5.27), in three rounds of turns on a busy machine. The error is true, and TCP gives it too if the peer dies a moment later, so the poll is not in the product.
