@@ -19,7 +19,7 @@ No cure here is in the product. Each entry has the results.
 | `queue_counted_once.patch`, `cut_behind_queue.py` | A verdict that counts a queue's depth once, and the short cut that it takes for a crash. It applies to commit `1e9fc9a4` | [The queue](../../bugs/queue_delays_host_crash_twice.md) |
 | `syn_from_missing_end.patch` | A SYN that opens the peer's firewall to keepalives. It applies to commit `1e9fc9a4` | [The lost reset](../../bugs/lost_reset_behind_firewall_hangs_reader.md) |
 | `higher_address_limit.patch`, `no_library_under_a_limit.patch` | Two ways round `ulimit -v`. These and the next six patches apply to commit `3140688f` | [Address space](../../bugs/N14_less_address_space_for_the_program.md) |
-| `true_signals_for_signalfd.patch`, `signalfd_beside_a_sender.sh` | Giving the kernel the true signals after each handler, and the race that remains | [A signalfd](../../bugs/N55_signalfd_sees_stand_in.md) |
+| `true_signals_for_signalfd.patch` | Giving the kernel the true signals after each handler, and a script of the race that remains | [A signalfd](../../bugs/N55_signalfd_sees_stand_in.md) |
 | `more_rests_under_a_filter.patch` | Finishing a `recvmmsg` and a read with a low mark | [A filter for all threads](../../bugs/filter_for_all_threads_cuts_calls_short.md) |
 | `fork_without_marks.patch` | A fork that sets no lock on a socket | [An outsider's lock](../../bugs/outside_lockf_waits_for_marks.md) |
 | `poll_before_each_write.patch` | Asking the kernel before each write to a ring | [A write after a FIN](../../bugs/write_after_killed_peers_fin_reads_reset.md) |
