@@ -12,16 +12,14 @@ on rings never asked its kernel socket anything: it ran on after `ss -K`, and `T
 fails changes nothing. `TCP_ULP`, `TCP_REPAIR` and filters must come after a hand-back, so a spare socket tells whether they will fail.
 An accepted socket inherits its listener's verdict, as it inherits the options.
 
-**Kernel TLS is put off until it has keys.** OpenSSL 3.0.2 attaches the layer to every socket.
+**Kernel TLS uses rings until it has keys.** OpenSSL 3.0.2 attaches the layer to every socket.
 
 | Option | Verdict |
 |---|---|
 | Keep such a socket on TCP (0.2.0) | No program with that OpenSSL uses rings |
-| Attach the layer, and use rings beside it | Not built. Recent kernels refuse to disconnect a TLS socket, which a hand-back must do |
+| **Attach the layer, and use rings beside it** | Chosen with [the recall](recall.md). Recent kernels refuse to disconnect a TLS socket, which a hand-back had to do |
 | Remember the request in the guest | Lost at `exec` and when the socket is passed |
-| **Remember it in a lock on the socket** | Every holder sees it. The layer is attached at the first `SOL_TLS` call, or when the socket goes outside |
-
-One difference remains. The kernel attaches a layer only to an established connection, so keys that come after the peer's FIN are refused.
+| Remember it in a lock on the socket (0.5.0) | Every holder saw it. But the kernel attaches a layer only to an established connection, so [keys after the peer's FIN were refused](bugs/kernel_tls_keys_fail_after_fin.md) |
 
 **`TCP_INFO` includes the rings**, in its byte counts and its three times since the last data. The times come from a stamp that the writer
 puts in the ring, which also orders ready sockets.

@@ -1,26 +1,35 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Setting kernel TLS keys after reading the end of the stream gives `ENOPROTOOPT`.
-# Harm: results
-# Rank: 48
-# Why: The kernel attaches the layer only to an established socket, and cannot hand bytes back once it is attached.
+# Status: fixed
 # Needs: debian-kernel
-"""A program attaches kernel TLS, and sets its keys after the peer's FIN has arrived. That gives ENOPROTOOPT.
+"""A program attaches kernel TLS, talks on rings, and sets its keys after the peer's FIN has arrived. That gave ENOPROTOOPT.
 
-Control: the program is outside Nearwire.
+Its peer must read what it wrote before the keys as it is, and then one TLS record.
 """
 
-import subprocess
+from rig.two_vms import PYTHON, A, Host, line, sh, tell, verdict, within
 
-from rig.two_vms import CONTROL, NEARWIRE, PYTHON, sh, verdict
-
-PROGRAM = """import socket, struct
-server = socket.create_server(("127.0.0.1", 0)); peer = socket.create_connection(server.getsockname()); c = server.accept()[0]
+SERVER = """import socket, struct
+door = socket.create_server(("", 7000)); print("up"); c = door.accept()[0]
 c.setsockopt(socket.IPPROTO_TCP, 31, b"tls")
-peer.shutdown(socket.SHUT_WR); c.recv(1)
+while c.recv(1): c.send(b"!")
+c.send(b"plain")
 try: print(c.setsockopt(282, 1, struct.pack("HH", 0x0303, 51) + bytes(36)) or "keys set")
-except OSError as error: print(error)"""
+except OSError as error: print(error)
+c.send(b"secret"); c.close()"""
+CLIENT = f"""import select, socket, sys
+c = socket.create_connection(("{A}", 7000))
+while not select.select([sys.stdin], [], [], .01)[0]: c.send(b"?"), c.recv(1)
+for _ in range(50): c.send(b"?"), c.recv(1)
+c.shutdown(socket.SHUT_WR); came = c.makefile("rb").read()
+print(came[:5].decode(), came[5:10].hex(), len(came), b"secret" in came)"""
+
 sh("modprobe tls")
-came = subprocess.check_output([NEARWIRE, "run", "--"] * (not CONTROL) + [*PYTHON, PROGRAM], text=True).strip()
-print("expected: keys set\ncame:    ", came)
-verdict(came == "keys set")
+host = Host()
+server = host.start("a", *PYTHON, SERVER)
+assert line(server, 120) == "up"
+client = host.start("b", *PYTHON, CLIENT)
+assert within(120, lambda: " shm " in host.nearwire("ss"))
+tell(client)
+came, expected = [line(server), line(client)], ["keys set", "plain 170303001e 40 False"]
+print(f"expected: {expected}\ncame:     {came}")
+verdict(came == expected)
