@@ -1,0 +1,104 @@
+# Rings from a connection's birth
+
+This is a design and a model. The product does not have it yet.
+
+## The problem
+
+On a host of 110 VMs with 50,000 connections that expire, release 0.5.0 gains 1.00 over TCP, and a socket map 1.29. Each connection goes through the agent,
+which costs so much that levels, trials, paces, siblings and rounds exist only to keep most connections away from it. A prototype in which the two ends
+took their slot by themselves gained 1.34 with a channel for each pair of processes, and 1.45 with one for each pair of VMs.
+
+## The design
+
+**Ticket.** Two cgroup programs prove a pair. At each handshake a sockops program enters the socket under its two first sequence numbers, and it removes the entry at the close.
+A `getsockopt` program answers `SO_COOKIE` into a longer buffer with the other end's cookie, namespace and *name*, and enters the caller's own name.
+A name is the kernel's number for the process's address space. It changes at `fork` and `exec`, is never used again, and cannot be forged.
+The same answer has the socket's byte counts and says whether its options are all ordinary. The programs have no settings, and stay attached when the agent ends.
+
+**Meeting.** A process that keeps seeing a name for which it has no channel tells the agent. When two processes have named each other, the agent applies tenant,
+policy and budget, and grants a channel. It learns a session's name from the ticket of the process's bell.
+
+**Claim.** Each slot has a *cell*: one word with a token, a bit that says that it is open, and each side's desk, which is 0 while that side is absent.
+
+1. The acceptor takes the lowest cell with no desk, by compare-and-swap. The token is its socket's cookie.
+2. It gives the cell up if the agent has borrowed either former end. Otherwise it clears the slot, and then looks whether the channel is closed.
+3. It opens the cell, and arms its ring.
+4. The dialler finds the open cell with that token, and enters its desk by compare-and-swap.
+5. An end leaves by clearing its desk and the open bit. Nobody frees a slot: one with no desk is free.
+
+A dialler signs its socket as it makes it, so the acceptor knows its name at once. The acceptor claims at its first read, write or `epoll_ctl`, and the dialler joins at its first read or write.
+A connection that was dialled ahead of its use therefore has its first request on a ring. One that is used at once has its first exchange on TCP.
+
+**Reunion** takes the same steps. A socket that is not new asks only after a call that has moved bytes over TCP, so a connection that the network has stopped carrying never returns.
+
+**Desks and families.** A desk is one process's doorbell and bell in a channel, or one of its lanes'. A family is the processes that may share a side.
+The ticket does not change for them, since the agent maps names to families. It introduces each desk to the other side, with its name and bell.
+A writer reads its peer's desk from the cell. At a death the agent seals the slots whose cells have that desk, and clears it from them.
+
+## What becomes of the agent's work for one connection
+
+| Today | With claims |
+|---|---|
+| It proves the pair | The ticket does |
+| Its lease says which socket it may borrow for a recall | The slot names the descriptor. The agent uses it only if the socket's ticket has the two sides' names, so a peer can redirect bytes only to another of its own connections |
+| It gives no slot out again during an errand | A claim skips a borrowed end. The errand counts itself in, looks that the end is attached and has its cookie, and then seals |
+| A pair waits for errands that could take off its mark | A socket whose guest gave up waiting for a loan claims no more |
+| It seals the slots that it gave out | It closes the channel first, and then seals every slot that has been used |
+| It finds a socket's slot for another holder | It searches the VM's channels for the cookie, and keeps what it has seen |
+| Crash errors | Unchanged. They go by the kernel's sockets |
+| It probes connections, and keeps blocked ones from pairing | It reads connections and their ports from the slots. A blocked one cannot return, as above |
+| It counts the holders of a socket that has changed hands | The ticket can give the same counts |
+| Socket maps and options | The ticket says whether the socket is ordinary. If not, the guest asks as it does today |
+| Ports that stay on TCP | The mailbox has their ranges, and the ticket has all four ports. Either end can refuse |
+| `ss` and the totals | It reads the slots, and a count of joins in the channel |
+| The budget | Pools are unchanged. The pages of slots are charged within a second of their use |
+| A successor adopts signed leases | There is nothing to adopt but the channel |
+| Under QEMU it pairs offers | Unchanged, at one fixed count of calls |
+
+## System calls
+
+These are beyond TCP's own, for one end of a connection with ordinary options.
+
+| Step | Offer | Claim |
+|---|---|---|
+| Cookie | 1 | 1 |
+| Offer, and its answer | 12, and the agent's | 1 to 3 tickets |
+| Holders | 3 | 2 |
+| Options | 19 | 0 |
+| The backstop's guard | 1 | 1 |
+| Counts, and their proofs | 19 and a barrier | 0 with no byte on TCP, otherwise 10 |
+| Reset on close, and back | 2 | 2 |
+| The close | 2 and two bells | 1 |
+
+## What was rejected
+
+| Option | Why |
+|---|---|
+| Hash the token to a bucket of cells, as the prototype does | Eight connections would touch 16 pages of their channel, and all seven words of its doorbell. Lowest first keeps them in one page |
+| Let either end claim | Two that come together take two cells. With one claimer there is no such race |
+| Let the dialler write before the acceptor has armed | The recall would keep that right, but an acceptor asleep in the kernel would wait a second for it |
+| A process id as the name | It is used again, survives `exec`, and depends on the agent's namespace |
+| A name made from the guest's secret | A `getsockopt` program sees the caller's buffer only after the kernel has answered into it |
+| An option of our own | It would be one more call for each socket, and fail at some cost wherever the programs are missing |
+| One entry for both ends, changed in place | The kernel may give an entry's memory to another key while a program writes it |
+| No sockops program | The acceptor could ask before the dialler had signed, and nothing would notice a second socket with the same numbers |
+| A channel at one side's request | Names can be guessed, so any VM could fill a stranger with channels |
+
+## The model
+
+`tests/model/claim.pml` has two connections that share a slot, or one that comes back to either of two, beside a late errand, a seal or a death.
+Each search has 0.9 to 5.8 million states, and 14 planted bugs are found. Three rules came from it.
+
+- The agent may use only an end that is attached. Today's test, that it has not left, lets an errand through while a claim is half done.
+- An errand must seal the slot after it has counted itself in, since the same connection may have left and claimed that slot again.
+- The claim must look at the header after it has cleared the slot, because clearing wipes a seal.
+
+One guess was wrong. An acceptor that leaves its cell open does no harm, since the dialler then joins a sealed slot and leaves it.
+
+## Risks
+
+- **Sequence numbers are no secret from root in another VM.** They are a hash of the addresses, with one key for the whole kernel, plus a clock. Today the agent also checks that each VM owns its address.
+  Two sockets with the same numbers spoil their entry, which covers a birth. A reunion needs the addresses too: the ticket should have them, and the agent should approve each translated route once.
+- **A `getsockopt` program makes every `getsockopt` take its socket's lock.** The agent's main thread and the guest's upkeep assume that `SO_COOKIE` and its like never wait.
+- **Filters no longer see a connection's first bytes,** and a NAT helper on an unusual port sees none. The agent finds such helpers today.
+- A dialler that joins long after its birth may have missed a change of the network, and is then found only by the periodic probe.
