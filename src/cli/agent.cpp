@@ -111,7 +111,7 @@ void add_operations(CLI::App& agent) {
         client.call("tcp", {{"vms", which->vms}, {"ports", ports}, {"on", !which->off}});
         if (!which->off) warn_of_absent(client, which->vms);
       });
-  tcp->add_option("--vm", which->vms, "A VM's name");
+  tcp->add_option("--vm", which->vms, "A VM's name, or NAMESPACE/ for all pods of a Kubernetes namespace");
   tcp->add_option("--port", which->ports, "A port or a range such as 8000-8099, of either end")
       ->delimiter(',');
   tcp->add_flag("--undo", which->off, "Let them use shared memory again");

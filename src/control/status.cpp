@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "control/client.hpp"
+#include "control/vm_lists.hpp"
 
 namespace nearwire::control {
 namespace {
@@ -33,7 +34,7 @@ json connections_of(const std::filesystem::path& state_folder, const json& host,
 // kernel's count covers every program, but misses the bytes sent just around a migration.
 bool has_vm(const nlohmann::json& host, const std::string& name) {
   return std::ranges::any_of(host.at("vms"), [&](const nlohmann::json& vm) {
-    return vm.at("name") == name || vm.value("aliases", std::set<std::string>()).contains(name);
+    return is_listed({name}, vm.at("name")) || vm.value("aliases", std::set<std::string>()).contains(name);
   });
 }
 

@@ -45,6 +45,8 @@ CREDENTIALS = {
 API_SERVER = f"""--etcd-servers=http://127.0.0.1:2379 --advertise-address={NODE} --allow-privileged
 --service-cluster-ip-range=10.96.0.0/24 --token-auth-file=/etc/kubernetes/tokens.csv
 --service-account-issuer=test --service-account-key-file=/etc/kubernetes/accounts.key
+--authorization-mode=RBAC --feature-gates=MutatingAdmissionPolicy=true
+--runtime-config=admissionregistration.k8s.io/v1beta1=true
 --cert-dir=/etc/kubernetes --service-account-signing-key-file=/etc/kubernetes/accounts.key""".split()
 KUBELET = {
     "apiVersion": "kubelet.config.k8s.io/v1beta1",
@@ -91,8 +93,9 @@ class Cluster:
         start("etcd", "--data-dir", "/run/etcd")
         start("kube-apiserver", *API_SERVER)
         wait_until(lambda: self.kubectl("get", "--raw=/readyz", check=False).stdout == "ok", "the API", 120)
-        for program in "kube-controller-manager", "kube-scheduler":
-            start(program, f"--kubeconfig={CONFIG}", "--leader-elect=false")
+        alone = [f"--kubeconfig={CONFIG}", "--leader-elect=false"]
+        start("kube-controller-manager", *alone, "--root-ca-file=/etc/kubernetes/apiserver.crt")
+        start("kube-scheduler", *alone)
         self.host.make_cgroup()
         self.host.write("/run/kubelet.json", json.dumps(KUBELET | {"cgroupRoot": self.host.cgroup}))
         start("kubelet", f"--kubeconfig={CONFIG}", "--config=/run/kubelet.json", f"--node-ip={NODE}")

@@ -97,6 +97,31 @@ def check_monitoring(cluster):
     assert alerts["metadata"]["labels"]["by"] == "us"
 
 
+def check_namespace_labels(cluster):
+    def class_given(**spec):
+        spec |= {"containers": [{"name": "main", "image": "any"}]}
+        pod = json.dumps({"apiVersion": "v1", "kind": "Pod", "metadata": {"name": "new"}, "spec": spec})
+        made = cluster.kubectl("create", "--filename=-", "--dry-run=server", "--output=json", input=pod)
+        return json.loads(made.stdout)["spec"].get("runtimeClassName")
+
+    def label(word):
+        cluster.kubectl("label", "--overwrite", "namespace", "default", word)
+
+    assert class_given() is None
+    label("nearwire=on")
+    wait_until(lambda: class_given() == "nearwire", "the policy", 60)
+    assert class_given(nodeSelector={"kubernetes.io/os": "linux"}) == "nearwire"
+    assert class_given(nodeSelector={"kubernetes.io/arch": "arm64"}) is None
+
+    label("nearwire=off")
+    wait_until(lambda: cluster.host.ask("status")["totals"]["shm_memory_bytes"] == 0, "the rings to end", 50)
+    assert cluster.host.ask("status")["hosts"][0]["tcp_vms"] == ["default/"]
+    assert cluster.kubectl("exec", "client", "--", "/program", SERVICE, 2000).stdout == "checked\n"
+    assert cluster.host.ask("status")["totals"]["shm_memory_bytes"] == 0
+    label("nearwire-")
+    cluster.host.expect_rings("default/server", "default/client")
+
+
 def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstall(host, cluster):
     cluster.start_containerd([build_agent_image(host), *write_test_images(host.folder)])
     cluster.start_kubernetes()
@@ -120,6 +145,7 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
     assert cluster.get("service", "nearwire-fleet")["spec"]["ports"][0]["port"] == 7946
     host.expect_rings("default/server", "default/client")
     check_monitoring(cluster)
+    check_namespace_labels(cluster)
 
     cluster.helm("uninstall", "nearwire")
     wait_until(lambda: "nearwire" not in cluster.kubectl("get", "pods").stdout, "the agent to go")

@@ -9,6 +9,7 @@ from pathlib import Path
 from harness import BUILD, sole_use_of
 
 ARCHIVES = "var/cache/apt/archives"
+BESIDE_NEARWIRE = ["curl", "iptables", "jq", "podman"]
 
 
 def build_package(folder, build=BUILD):
@@ -46,13 +47,13 @@ def fetched_packages():
             root = Path(work) / "root"
             unpack(root, build_package(Path(work) / "package"))
             fetch = ["apt-get", "install", "--yes", "--no-install-recommends", "--download-only"]
-            subprocess.run(["chroot", root, *fetch, "/nearwire.deb", "podman", "iptables"], check=True)
+            subprocess.run(["chroot", root, *fetch, "/nearwire.deb", *BESIDE_NEARWIRE], check=True)
             os.rename(shutil.copytree(root / ARCHIVES, f"{folder}.new", dirs_exist_ok=True), folder)
     return folder
 
 
 def make_debian(root, package):
-    """Makes a system in which /nearwire.deb, podman and iptables can be installed with no network."""
+    """Makes a system in which /nearwire.deb and BESIDE_NEARWIRE can be installed with no network."""
     unpack(root, package)
     for fetched in fetched_packages().glob("*.deb"):
         shutil.copy(fetched, root / ARCHIVES)

@@ -9,6 +9,10 @@ image:
 # Pods ask for Nearwire with this `runtimeClassName`.
 runtimeClass: nearwire
 
+# Whether a namespace's label nearwire=on gives its new pods that class, and nearwire=off sends all its pods to TCP.
+# For the second, each node's pod may list and watch namespaces.
+namespaceLabels: true
+
 # The agent's settings, with the keys of agent.toml, such as {budget: 512Mi, tcp.ports: [22]}.
 # Here fleet.partition_ms is "patient" unless you set it, so a node may be silent for a minute, and several for two.
 settings: {}

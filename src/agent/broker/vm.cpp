@@ -1,4 +1,5 @@
 #include "agent/broker/vm.hpp"
+#include "control/vm_lists.hpp"
 
 namespace nearwire::agent {
 
@@ -28,8 +29,8 @@ std::set<std::string> Vm::aliases() const {
 
 bool Vm::is_among(const std::set<std::string>& names) const {
   if (names.empty()) return false;
-  return names.contains(spec.name) ||
-         std::ranges::any_of(aliases(), [&](const std::string& alias) { return names.contains(alias); });
+  const auto is_listed = [&](const std::string& name) { return control::is_listed(names, name); };
+  return is_listed(spec.name) || std::ranges::any_of(aliases(), is_listed);
 }
 
 VmRecord Vm::record() const {

@@ -9,12 +9,16 @@ spec:
   template:
     metadata:
       labels: {{- include "nearwire.labels" . | nindent 8 }}
+      annotations: {kubectl.kubernetes.io/default-container: agent}
     spec:
       # The agent enters pods' network namespaces, and reads their processes' descriptors.
       hostNetwork: true
       hostPID: true
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
+      {{- if .Values.namespaceLabels }}
+      serviceAccountName: {{ .Release.Name }}
+      {{- end }}
       priorityClassName: {{ .Values.priorityClassName | quote }}
       nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
       tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
@@ -92,7 +96,27 @@ spec:
             {{- if .Values.node.backstop }}
             - {name: bpf, mountPath: /sys/fs/bpf}
             {{- end }}
+        {{- if .Values.namespaceLabels }}
+        - name: follow-labels
+          {{- include "nearwire.image" . | nindent 10 }}
+          command: [bash, -c, {{ .Files.Get "files/follow-labels" | quote }}]
+          resources:
+            requests: {cpu: 1m, memory: 16Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: state, mountPath: /run/nearwire}
+            - {name: account, mountPath: /var/run/secrets/nearwire, readOnly: true}
+        {{- end }}
       volumes:
+        {{- if .Values.namespaceLabels }}
+        - name: account
+          projected:
+            sources:
+              - serviceAccountToken: {path: token}
+              - configMap: {name: kube-root-ca.crt}
+        {{- end }}
         {{- if .Values.node.backstop }}
         - name: bpf
           hostPath: {path: /sys/fs/bpf, type: Directory}
