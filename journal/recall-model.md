@@ -46,8 +46,13 @@ holder carried on, unless a mark showed that a recall had been under way. That l
 - With no race at all, a reader that sees only the kernel got the child's bytes without the ring's.
 
 The child now resets the connection if the run was open, which the socket's linger shows. `holders.pml` checks that rule,
-and `BUG_TAKE_OVER_A_RUN` is the lack of it. The price is a needless reset when the ring was empty. The agent could avoid
-that by ending the run on the child's descriptor. We have not tried it.
+and `BUG_TAKE_OVER_A_RUN` is the lack of it. As a rule the agent has ended the run on the child's
+descriptor by then, which `recall.pml` checks with `HEIR`. With two bytes that took 106 million states and 345 s, so CI gives
+the writer one byte and the heir another.
+
+**A run that begins after the seal.** The model with an heir found this at once. The writer saw an open ring, the agent sealed it and
+found no run, and the writer then began one and was killed. Its heir wrote behind that run, and the heir's own reset read as an end of file.
+A run now begins by a compare-and-swap, and a seal changes the word of an end that has none.
 
 **A late agent removes the next slot's mark.** `holders.pml` found this. The agent sees that a run is over, and stalls. The
 socket leaves its slot and takes another, and the agent then removes that one's `kRingsMark`. The model now assumes that a socket
@@ -56,7 +61,8 @@ gets no slot while it is on loan. A guest waits for a loan to end before it leav
 ## What the models leave out
 
 `recall.pml` has one direction, and no wake-ups, epoll, shutdown or failed socket. Neither model checks that a reader
-finishes, or which holder gets an error that the kernel reports only once.
+finishes, or which holder gets an error that the kernel reports only once. The heir in `recall.pml` writes only after the agent's recall.
+A real one also does so with no agent, if its parent was killed just before it set the linger or just after it cleared it.
 
 ## The models that went
 

@@ -49,7 +49,17 @@ reader's socket later still, it finds the bytes there and sends the reset itself
 A forked child also outlives a parent that is killed in a run, and its socket then still resets on close. The first
 version left that to the child, which could only reset the connection. Keeping the sealed slot until the child asked would
 not have outlasted a migration. So at a death the agent tries the same descriptor in each of the VM's other processes, and
-ends the run there if the ring is empty. Unread bytes cannot be sent too, since their reader may be taking them in place.
+recalls there. So does a seal that finds the process dying, and a successor that finds it dead.
+
+At first it did that only for an empty ring, since a dead writer's bytes are read in place, perhaps from a copy of the memory.
+The soak, with no fault but its kills, then showed five needless resets in 20 s. Now the seal waits up to 1 s for the search, and
+the run's word decides what happens to a search that comes later. The seal swaps that word for `kStranded`, which the agent never
+recalls. If an errand has the word already, the seal freezes the ring, as for a living writer.
+
+| Other option | Why not |
+|---|---|
+| Freeze every dead writer's ring, and let the reader thaw it | It thaws only for an end of file. TCP also delivers its bytes before a true reset |
+| Treat a writer whose search is late as alive | A slow search would then cost an ordinary kill its bytes, to spare the rarer heir a reset |
 
 ## Marks
 
@@ -79,8 +89,7 @@ A look for rings that stand still skips a channel whose pool is all free, except
 
 ## What is left
 
-- A successor does not look for the heirs of a process that was killed while no agent ran.
-- A worker sets `Header::kCrashed`. The witness that stands in for a missing one does not.
+- An heir that has moved the socket to another descriptor without using it is not found, and resets the connection.
 - Before Linux 6.9, a process whose first thread has ended lends no socket. Its VM cannot depart until its unread bytes
   have been read, or it has recalled them itself.
 - After a departure that was refused, the VM's processes must call again, as after any departure that is rolled back.

@@ -12,4 +12,5 @@ design](../changing-hands.md). The parent has then told the writer that its byte
 
 **Test.** `tests/bugs/migration/migration_during_kill_resets_childs_connection.py`.
 
-**Since [the recall](../recall.md).** It is open again. The killed parent's run is still open when the channel is sealed, so the child resets the connection.
+**Since [the recall](../recall.md).** It came back, since a seal that found the parent dying did not look for an heir, and so left its run open.
+Such a seal now [recalls from the heir's descriptor](../the-agents-recall.md#dead-processes).

@@ -188,7 +188,7 @@ TEST_F(Recall, ADeadWritersBytesStayInItsRing) {
   EXPECT_EQ(read_from_kernel(connection.client, 0), "");
 }
 
-TEST_F(Recall, ADeadWritersRunEndsOnItsHeirsSocketUnlessItOwesBytes) {
+TEST_F(Recall, ADeadWritersRunEndsOnItsHeirsSocket) {
   const Connection owing = host.connect(0, 1);
   ASSERT_TRUE(pair(client, server, owing));
   write_to_ring(client.seats.at(owing.client.get()), owing.client, "owed");
@@ -198,8 +198,8 @@ TEST_F(Recall, ADeadWritersRunEndsOnItsHeirsSocketUnlessItOwesBytes) {
   shutdown(client.session.get(), SHUT_RDWR);
   EXPECT_TRUE(eventually([&] { return !resets_on_close(connection.client); }));
   host.agent.depart("vm0");
-  EXPECT_TRUE(resets_on_close(owing.client));
-  EXPECT_EQ(read_from_kernel(owing.server, 0), "");
+  EXPECT_FALSE(resets_on_close(owing.client));
+  EXPECT_EQ(read_from_kernel(owing.server, 4), "owed");
   kill(heir, SIGKILL);
   waitpid(heir, nullptr, 0);
 }

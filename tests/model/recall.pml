@@ -4,9 +4,16 @@
 // may be full for a while. The agent seals and recalls at any moment, may be killed and succeeded, and may then
 // part the memory as a migration does. With OUTSIDER, a process that knows nothing of rings reads too.
 //
+// With HEIR, the writer's socket outlives it in a forked child, from which the agent may borrow it. The seal
+// then need not wait for the recall, and the child may give up on the agent at any moment.
+//
 // Every byte must come once and in order, and an end of file only after the last. A killed writer's guest
 // reader must get that end of file, and no reset, unless the ring had been sealed.
 
+#ifdef HEIR  // which adds a byte of its own
+#undef BYTES
+#define BYTES 1
+#endif
 #ifndef BYTES
 #define BYTES 2
 #endif
@@ -16,10 +23,11 @@
 #define WRITER_RECALLS 2
 #define AGENT_RECALLS 3
 #define PARTLY 4
+#define STRANDED 5
 
 typedef Memory {
   byte written, consumed, taken, given, state;
-  bit frozen, sealed, armed, is_final, has_died;
+  bit frozen, sealed, armed, is_final, has_died, has_left;
   byte bytes[BYTES];
 }
 Memory memory[2];
@@ -37,7 +45,12 @@ byte stream[2 * BYTES], given, arrived, queue_head;
 bit linger, fin, reset, is_released, is_closed, is_borrowed, is_locked;
 
 byte accepted, delivered;
-bit is_dead, agent_is_killed;
+bit is_dead, agent_is_killed, is_slot_sealed, is_released_to_heir;
+#ifdef HEIR
+bit has_heir = 1;
+#else
+bit has_heir;
+#endif
 
 inline deliver(value) { assert(value == delivered); delivered++ }
 inline give(value) { stream[given] = value; given++ }
@@ -45,7 +58,7 @@ inline give(value) { stream[given] = value; given++ }
 // The last reference has gone. A reset drops what has yet to arrive.
 inline release() {
   if
-  :: !is_released && (is_closed || is_dead) && !is_borrowed ->
+  :: !is_released && (is_closed || is_dead && !has_heir) && !is_borrowed ->
      is_released = 1;
      if :: linger -> reset = 1 :: else -> arrived = given; fin = 1 fi
   :: else
@@ -64,8 +77,13 @@ inline forget(party) { found = 0; next = 0; last = 0; as_seen(party) = 0 }
 #else
 #define agent_is_at_work is_locked
 #endif
+#ifdef BUG_RECALL_STRANDED
+#define is_stranded false
+#else
+#define is_stranded (found == STRANDED)
+#endif
 #define is_others(party) \
-  (party == AGENT_RECALLS -> found == WRITER_RECALLS : found == AGENT_RECALLS && agent_is_at_work)
+  (party == AGENT_RECALLS -> found == WRITER_RECALLS || is_stranded : found == AGENT_RECALLS && agent_is_at_work)
 #ifdef BUG_NO_COUNT_OF_CHANGES
 #define is_unchanged(party) (W.state == found)
 #else
@@ -121,11 +139,12 @@ active proctype writer() {
     :: if
        :: atomic {
             accepted < BYTES && !has_run && W.armed && W.taken == given && arrived == given &&
-            W.state == NONE && !W.frozen ->
-            W.given = given; set_run(RUNNING); has_run = 1
+            W.state == NONE && !W.frozen && !W.sealed ->
+            W.given = given; as_seen(WRITER_RECALLS) = 1
           }
+          atomic { if :: as_seen(WRITER_RECALLS) -> set_run(RUNNING); has_run = 1 :: else fi }
 #ifndef BUG_NO_RESET_ON_CLOSE
-          linger = 1
+          linger = has_run
 #endif
        :: atomic {
             accepted < BYTES && has_run && W.armed && !W.sealed && W.taken == W.given ->
@@ -178,7 +197,7 @@ end:
   :: (R.frozen || R.consumed == R.written) && queue_head == arrived && reset ->
      // The death is proved by the bell's lock, or by the agent's word from before the memory was parted.
      if
-     :: R.state != NONE && (!R.is_final || R.has_died) ->
+     :: R.state != NONE && !R.has_left && (!R.is_final || R.has_died) ->
         if
 #ifndef BUG_NO_THAW
         :: R.frozen -> atomic {
@@ -211,13 +230,34 @@ end:
 inline part_memory() {
   memory[1].written = W.written; memory[1].consumed = W.consumed; memory[1].taken = W.taken;
   memory[1].state = W.state; memory[1].frozen = W.frozen; memory[1].armed = W.armed;
-  memory[1].sealed = 1; memory[1].is_final = 1; memory[1].has_died = W.has_died;
+  memory[1].sealed = 1; memory[1].is_final = 1; memory[1].has_died = W.has_died; memory[1].has_left = W.has_left;
   for (next : 0 .. BYTES - 1) { memory[1].bytes[next] = W.bytes[next] }
   next = 0;
   parted = 1
 }
 
 inline give_back_socket() { is_locked = 0; is_borrowed = 0; release() }
+
+// A dead writer's ring is left to its reader, unless a recall has it.
+inline finish_seal() {
+  W.has_died = is_dead;
+  atomic {
+    if
+    :: W.state == NONE -> goto is_finished
+    :: W.state != NONE && W.has_died && W.state != AGENT_RECALLS -> set_run(STRANDED); goto is_finished
+    :: else
+    fi
+  }
+#ifndef BUG_PART_BEFORE_FREEZE
+  if :: W.consumed != W.written -> W.frozen = 1 :: else fi;
+#endif
+#ifndef BUG_LATE_RUN_STAYS
+  W.has_left = W.has_died;
+#endif
+is_finished:
+  W.is_final = 1;
+  d_step { part_memory() }
+}
 
 // A successor starts from the top.
 active proctype agent() {
@@ -226,22 +266,26 @@ active proctype agent() {
 start:
   {
     W.sealed = 1;
+#ifndef BUG_RUN_BEGINS_AFTER_SEAL
+    atomic { if :: W.state == NONE -> set_run(NONE) :: else fi }
+#endif
+    is_slot_sealed = 1;
     if
-    :: atomic { !is_dead && !is_closed -> is_borrowed = 1 }
+    :: atomic { (!is_dead || has_heir) && !is_closed -> is_borrowed = 1 }
+#ifdef HEIR
+       atomic { if :: is_dead && W.state == WRITER_RECALLS -> set_run(PARTLY) :: else fi }
+#endif
        is_locked = 1;
        recall(AGENT_RECALLS);
+#ifdef HEIR
+       is_released_to_heir = W.state == NONE;
+#endif
        atomic { give_back_socket() }
     :: skip  // the socket has gone, or the loan is refused
     fi;
-    W.has_died = is_dead;
-#ifndef BUG_PART_BEFORE_FREEZE
-    if
-    :: !W.has_died && W.state != NONE && W.consumed != W.written -> W.frozen = 1
-    :: else
-    fi;
+#ifndef HEIR
+    finish_seal()
 #endif
-    W.is_final = 1;
-    d_step { part_memory() }
   } unless {
     atomic {
       agent_is_killed ->
@@ -249,6 +293,24 @@ start:
     }
   }
 }
+
+#ifdef HEIR
+active proctype broker() {
+  byte next;
+  is_slot_sealed;
+  finish_seal()
+}
+
+// It may close with a reset of its own.
+active proctype heir() {
+end:
+  if
+  :: atomic { is_dead && !is_locked && linger && !is_released_to_heir -> W.sealed = 1; reset = 1 }
+  :: atomic { is_dead && is_released_to_heir -> give(accepted); accepted++ }
+     atomic { if :: linger = 1 :: skip fi; has_heir = 0; release() }
+  fi
+}
+#endif
 
 active proctype agents_killer() {
 end:

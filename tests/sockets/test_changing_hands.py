@@ -183,7 +183,6 @@ while connection.send(b"x"):
 """
 
 
-@pytest.mark.xfail(reason="a child resets if no agent saw its parent killed in a run", strict=True)
 def test_a_writer_that_has_forked_returns_to_rings_after_a_seal_that_told_it_nothing(make_lab):
     lab = make_lab(2, 2)
     program = HOLD_UNREAD + PRELUDE + ORPHAN_THAT_ECHOES

@@ -26,6 +26,10 @@ std::pair<const Vm*, const Vm*> vms_of(const HeldChannel::Ends& ends) {
   return std::minmax({&ends[0].party->vm, &ends[1].party->vm});
 }
 
+ino_t netns_of(const HeldChannel::End& end) {
+  return end.party->vm.netns ? end.party->vm.netns->inode : 0;
+}
+
 template <typename Key>
 void count_down(std::map<Key, size_t>& counts, const std::type_identity_t<Key>& key) {
   if (--counts[key] == 0) counts.erase(key);
@@ -185,11 +189,9 @@ std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::End
 HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   const std::optional<Pool::Floor> floor = affordable_floor(ends);
   if (!floor) return nullptr;
-  const ChannelName name{channel::kLayoutVersion,
-                         next_id_++,
-                         {ends[0].party->pid, ends[1].party->pid},
-                         {ends[0].lane, ends[1].lane},
-                         signer().id()};
+  const ChannelName name{
+      channel::kLayoutVersion,      next_id_++,    {ends[0].party->pid, ends[1].party->pid},
+      {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
   ChannelSupplier* const supplier = ends[0].party->vm.supplier;
   auto bells = supplier ? std::array<base::Descriptor, 2>() : bells_.make_two();
   base::Descriptor memfd = supplier ? base::Descriptor() : make_channel_memfd(name);

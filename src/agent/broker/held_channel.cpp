@@ -245,7 +245,13 @@ std::vector<Pair> HeldChannel::seal() {
   const std::array is_dead{ends_[0].party->has_died, ends_[1].party->has_died};
   std::array<Sealing::Side, 2> sides{{{*ends_[0].party}, {*ends_[1].party}}};
   for (const int side : {0, 1}) {
-    if (is_dead[side]) memory().header.state.fetch_or(Header::died(side));
+    if (!is_dead[side]) continue;
+    // A reset has no date in its reader's kernel.
+    const auto now = static_cast<uint32_t>(__builtin_ia32_rdtsc() >> 10) | 1;
+    for (const uint32_t slot : slots) {
+      if (channel::End& end = memory().end(slot, side); end.has_ended.load() == 0) end.ended_at.store(now);
+    }
+    memory().header.state.fetch_or(Header::died(side));
   }
   recalls_.reset();
   for (const uint32_t slot : slots) {

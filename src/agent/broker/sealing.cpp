@@ -12,8 +12,10 @@ void Sealing::begin(uint64_t channel, const std::shared_ptr<ChannelFile>& file, 
   for (const int side : {0, 1}) {
     std::shared_ptr<Barrier> recalls;
     if (!sides[side].ends.empty()) {
-      // The search for a dead process's heirs holds up no peer.
-      const int awaited = sides[side].party.has_died ? 0 : 1;
+      // The search for a dead process's heirs holds up its peer only if they would inherit a run.
+      const auto has_run = [](const SlotEnd& end) { return end.shared().run() != channel::Run::kNone; };
+      const int awaited =
+          !sides[side].party.has_died || std::ranges::any_of(sides[side].ends, has_run) ? 1 : 0;
       seal.recalling_sides += awaited;
       recalls = std::make_shared<Barrier>(loop_);
       sides[side].party.vm.recalled.add(sides[side].ends, *recalls);

@@ -1,7 +1,8 @@
 // The end of a channel, from the moment that its rings are sealed:
 //
-//   1. Each side's errands recall the runs of its ends.
-//   2. The rings that still owe bytes are frozen, the header is sealed, and both processes are woken.
+//   1. Each side's errands recall the runs of its ends, from its heirs' descriptors if it has died.
+//   2. The rings that still owe bytes are frozen, or stranded if nobody is left to send those. The header is
+//      sealed, and both processes are woken.
 //   3. Another errand marks the memfd as sealed, for the hypervisor.
 //
 // A VM's departure is confirmed only after its own part of step 1 and both other steps. A VM may not hold up

@@ -23,6 +23,7 @@ struct ChannelName {
   std::array<pid_t, 2> pids{};      // by side
   std::array<uint32_t, 2> lanes{};  // likewise
   uint32_t signer = 0;              // LeaseSigner::id
+  std::array<ino_t, 2> netns{};     // by side: the inode of its VM's namespace
 
   [[nodiscard]] std::string text() const;
   static std::optional<ChannelName> parse(const std::string& text);

@@ -6,6 +6,7 @@
 #include <asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
+#include "agent/channels/crash_notice.hpp"
 #include "agent/channels/waking.hpp"
 #include "agent/daemon/closer.hpp"
 #include "agent/daemon/control_socket.hpp"
@@ -260,7 +261,7 @@ void work() {
   if (const base::Descriptor table = std::move(files[6]); table) briefing.table = text_in(table);
   base::take_precedence(kWorkersNiceness);
   make_room_for_descriptors();
-  fleet::witness::start();
+  fleet::witness::start(std::bind_front(give_crash_notice_for, getpid()));
   start_closer(files[1].get(), files[2].get());
   std::optional<Worker> worker;
   try {

@@ -23,28 +23,68 @@ bool is_side_of(const Process& process, pid_t side) {
   return side == process.pid() || side == process.thread_group();
 }
 
+std::vector<SlotEnd> ends_of(uint32_t side, const ChannelName& name, channel::Channel& memory,
+                             const LeaseSigner& signer) {
+  std::vector<SlotEnd> ends;
+  for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot)
+    ends.push_back({&memory, slot, side, signer.read(memory, name.id, slot).ends[side].cookie});
+  return ends;
+}
+
+// A channel whose one process has died is found only in the other's VM. That must not wait long for the
+// heirs'.
+class HeirSearch {
+ public:
+  void recall(const ChannelName& name, uint32_t dead, std::vector<SlotEnd> ends,
+              std::shared_ptr<void> memory) {
+    std::erase_if(ends, [](const SlotEnd& end) {
+      return end.cookie == kNoCookie || end.shared().run() == channel::Run::kNone;
+    });
+    const Clock::time_point began = Clock::now();
+    if (ends.empty() || left_ <= Clock::duration()) return;
+    const Heirs& heirs = heirs_.try_emplace(name.netns[dead], heirs_in(name.netns[dead])).first->second;
+    auto work = [pid = name.pids[dead], heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
+      recall_from_heirs(Process(pid), heirs, ends);
+      memory.reset();
+    };
+    queue_.start(std::move(work)).wait_for(left_);
+    left_ -= Clock::now() - began;
+  }
+
+ private:
+  Clock::duration left_ = std::chrono::seconds(1);
+  std::map<ino_t, Heirs> heirs_;
+  base::JobQueue queue_;
+};
+
 // The steps of broker/sealing.hpp, for the one process's sides. The same is done in the other's VM.
 // False if some recall is unfinished. A peer could name any socket in a lease, so an end that does not bear
 // this agent's signature is left to its guest.
-bool seal_channel(const Process& process, const ChannelName& name, channel::Channel& memory,
-                  const LeaseSigner& signer) {
+bool seal_channel(const Process& process, const ChannelName& name,
+                  const std::shared_ptr<channel::Channel>& mapped, const LeaseSigner& signer,
+                  HeirSearch& search) {
+  channel::Channel& memory = *mapped;
   const uint32_t slots = channel::slots_ever_given(memory);
   memory.grants.unfinished.fetch_or(channel::Grants::kEnding);
+  std::array<bool, 2> has_died{};
   for (const int side : {0, 1}) {
-    if (!is_sealed(memory) && slots > 0 && name.pids[side] != kUnderOtherKernel &&
-        Process(name.pids[side]).is_ending())
-      memory.header.state.fetch_or(Header::died(side));
+    has_died[side] = !is_sealed(memory) && slots > 0 && name.pids[side] != kUnderOtherKernel &&
+                     Process(name.pids[side]).is_ending();
+    if (has_died[side]) memory.header.state.fetch_or(Header::died(side));
   }
   for (uint32_t slot = 0; slot < slots; ++slot) seal_slot(memory, slot);
   bool is_finished = true;
   for (const uint32_t side : {0U, 1U}) {
-    if (!is_side_of(process, name.pids[side])) continue;
-    std::vector<SlotEnd> ends;
-    for (uint32_t slot = 0; slot < slots; ++slot) {
-      ends.push_back({&memory, slot, side, signer.read(memory, name.id, slot).ends[side].cookie});
-      if (!is_sealed(memory)) ends.back().shared().is_borrowed.store(0);  // a dead agent's loans
+    if (!has_died[side] && !is_side_of(process, name.pids[side])) continue;
+    const std::vector<SlotEnd> ends = ends_of(side, name, memory, signer);
+    for (const SlotEnd& end : ends) {
+      if (!is_sealed(memory)) end.shared().is_borrowed.store(0);  // a dead agent's loans
     }
-    is_finished &= recall_ends(process, ends, Scope::kChannel).empty();
+    if (has_died[side]) {
+      search.recall(name, side, ends, mapped);
+    } else {
+      is_finished &= recall_ends(process, ends, Scope::kChannel).empty();
+    }
   }
   finish_seal(memory, slots);
   return is_finished;
@@ -55,12 +95,14 @@ bool seal_channel(const Process& process, const ChannelName& name, channel::Chan
 bool seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer) {
   ChannelName name{.id = DeviceChannel::kIdInLeases, .pids = {kUnderOtherKernel, kUnderOtherKernel}};
   name.pids.at(orphan.side) = orphan.pid;
-  return seal_channel(Process(orphan.pid), name, orphan.file->memory(), signer);
+  HeirSearch search;
+  return seal_channel(Process(orphan.pid), name, {orphan.file, &orphan.file->memory()}, signer, search);
 }
 
 Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopted,
                     const LeaseSigner& signer) {
   const Effort effort;
+  HeirSearch search;
   bool knows_all = true;
   bool is_certain = true;
   size_t sealed = 0;
@@ -74,9 +116,9 @@ Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopte
         is_certain = false;
       } else if (each.name.layout_version != channel::kLayoutVersion) {
         knows_all &= is_marked_sealed(file.get());
-      } else if (const auto memory = map_foreign_memfd<channel::Channel>(file.get())) {
+      } else if (const std::shared_ptr memory = map_foreign_memfd<channel::Channel>(file.get())) {
         sealed += is_sealed(*memory) ? 0 : 1;
-        is_certain &= seal_channel(process, each.name, *memory, signer);
+        is_certain &= seal_channel(process, each.name, memory, signer, search);
         mark_sealed(fmt::format("/proc/self/fd/{}", file.get()));
       }
     }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "agent/local/loans.hpp"
+#include "agent/processes/residents.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/recall.hpp"
 
@@ -60,7 +61,8 @@ bool change_mark(int socket, int command, short type, wire::MarkField field) {
 
 bool owes_bytes(const SlotEnd& writer) {
   const Run run = writer.shared().run();
-  return run != Run::kNone && run != Run::kWriterRecalls && channel::has_unread(writer.outgoing());
+  return run != Run::kNone && run != Run::kWriterRecalls && run != Run::kStranded &&
+         channel::has_unread(writer.outgoing());
 }
 
 // Bytes that crossed a dead reader's FIN would turn the writer's reset into EPIPE. If no FIN comes, a forked
@@ -131,7 +133,16 @@ bool with_own_descriptors(const std::function<void()>& work) try {
 
 }  // namespace
 
-std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope) {
+Heirs heirs_in(ino_t netns) {
+  return std::async(std::launch::deferred, [netns] {
+    Residents residents(netns);
+    residents.update();
+    return residents.tasks();
+  });
+}
+
+std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
+                                 const Heirs& heirs) {
   if (ends.empty()) return {};
   const Clock::time_point closed_by = Clock::now() + kClosing;
   std::vector<SlotEnd> unfinished;
@@ -151,23 +162,24 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
   channel::Header& header = ends.front().memory->header;
   if ((header.state.load() & Header::kSealed) == 0)
     header.state.fetch_or(Header::died(static_cast<int>(ends.front().side)));
+  if (heirs.valid()) recall_from_heirs(process, heirs, ends);
   return {};
 }
 
-void release_to_heirs(const std::set<pid_t>& candidates, std::vector<SlotEnd> ends) {
-  std::erase_if(ends, [](const SlotEnd& end) {
-    return end.shared().run() != Run::kNone && channel::has_unread(end.outgoing());
-  });
-  if (ends.empty()) return;
+void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<SlotEnd> ends) {
+  const bool is_dead = ended.is_ending();  // it may only have closed its session
+  const auto take_over = [is_dead](int socket, const SlotEnd& end) {
+    const channel::RunWord found{end.shared().run_word.load()};
+    if (is_dead && found.run() == Run::kWriterRecalls)
+      end.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
+    settle(socket, end, Scope::kChannel, {});
+  };
+  const std::set<pid_t>& candidates = heirs.get();
   with_own_descriptors([&] {
     for (auto next = candidates.rbegin(); next != candidates.rend() && !ends.empty(); ++next) {
       const Lender lender(*next);
       std::erase_if(ends, [&](const SlotEnd& end) {
-        const auto release = [&](int socket) {
-          if (end.shared().run() == Run::kWriterRecalls) end.shared().set_run(Run::kPartlyRecalled);
-          settle(socket, end, Scope::kSlot, {});
-        };
-        return with_loan(lender, end, release) == Loan::kMade;
+        return with_loan(lender, end, [&](int socket) { take_over(socket, end); }) == Loan::kMade;
       });
     }
   });

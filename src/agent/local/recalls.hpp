@@ -2,6 +2,7 @@
 // frozen. It borrows sockets, so it is for a VM's errands.
 #pragma once
 
+#include <future>
 #include <set>
 #include <vector>
 
@@ -14,15 +15,19 @@ namespace nearwire::agent {
 // the sake of their peers' runs.
 enum class Scope { kSlot, kChannel };
 
+// The processes in a VM that may have inherited the sockets of one that has ended. The first to ask for them
+// makes the search.
+using Heirs = std::shared_future<std::set<pid_t>>;
+Heirs heirs_in(ino_t netns);
+
 // Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the
 // wire::kRingsMark off their sockets as far as the runs allow. If the process is ending, it sets
-// channel::Header::died instead. Returns the ends whose unread bytes need another try.
-std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope);
+// channel::Header::died, and turns to any `heirs`. Returns the ends whose unread bytes need another try.
+std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
+                                 const Heirs& heirs = {});
 
-// For the ends of a process that has died. If one of `candidates` has such a socket at the same descriptor,
-// as a forked child does, this ends its run, so that the connection goes on. It passes over a ring with
-// unread bytes: its reader takes those in place, perhaps from a copy, and the heir's guest resets the
-// connection.
-void release_to_heirs(const std::set<pid_t>& candidates, std::vector<SlotEnd> ends);
+// The same for a process that has ended, in a channel that is being sealed. It serves each socket that an
+// heir has at the same descriptor, as a forked child does, so that the connection goes on.
+void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<SlotEnd> ends);
 
 }  // namespace nearwire::agent

@@ -72,8 +72,8 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
     return read_socket_records(mailbox_file_.get(), count);
   }
 
-  bool is_group_named = false;                    // to the broker
-  std::shared_future<std::set<pid_t>> survivors;  // once it has ended: the other processes in its VM
+  bool is_group_named = false;                // to the broker
+  std::shared_future<std::set<pid_t>> heirs;  // one search serves all its channels (recalls.hpp)
 
  private:
   static constexpr uint8_t kFullUrgency = 2;

@@ -12,13 +12,14 @@ struct ChannelRecall {
   KeptSlots slots;
   std::vector<SlotEnd> writers;  // that are left
   std::shared_ptr<const Process> process;
+  Heirs heirs;
 };
 
 // The kernel may lack memory for the bytes, or another recall may have the socket.
 void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_ptr<ChannelRecall> work,
                     Clock::duration pause) {
   errands.add([&loop, errands, work = std::move(work), pause] {
-    work->writers = recall_ends(*work->process, work->writers, Scope::kChannel);
+    work->writers = recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs);
     if (work->writers.empty()) return;
     asio::post(loop, [&loop, errands, work, pause] {
       const auto timer = std::make_shared<asio::steady_timer>(loop, pause);
@@ -27,14 +28,6 @@ void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_
       });
     });
   });
-}
-
-std::set<pid_t> others_in(ino_t netns, pid_t dead) {
-  Residents residents(netns);
-  residents.update();
-  std::set<pid_t> tasks = residents.tasks();
-  tasks.erase(dead);
-  return tasks;
 }
 
 // So many of its calls would go over TCP during a rest that a round of its own is cheaper.
@@ -224,22 +217,17 @@ void Local::act(to_local::Widen& message, Session& session) {
 void Local::act(to_local::BeginSeal& message, Session& session) {
   sealing_.emplace(message.channel, session.pager());
   // The news of its death may still be waiting for its turn.
-  if (session.has_ended()) {
-    message.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
-    if (message.writers.empty()) return;
-    // One search serves all the process's channels.
-    if (!session.survivors.valid())
-      session.survivors =
-          std::async(std::launch::deferred, others_in, session.site().netns->inode, session.process().pid());
-    session.site().errands.add([message = std::move(message), survivors = session.survivors] {
-      release_to_heirs(survivors.get(), message.writers);
-    });
-  } else if (!message.writers.empty()) {
-    keep_recalling(rota_.loop(), session.site().errands,
-                   std::make_shared<ChannelRecall>(ChannelRecall{
-                       std::move(message.slots), std::move(message.writers), session.shared_process()}),
-                   std::chrono::milliseconds(1));
-  }
+  const bool has_ended = session.has_ended();
+  if (has_ended) message.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
+  if (message.writers.empty()) return;
+  if (!session.heirs.valid()) session.heirs = heirs_in(session.site().netns->inode);
+  auto work = std::make_shared<ChannelRecall>(ChannelRecall{
+      std::move(message.slots), std::move(message.writers), session.shared_process(), session.heirs});
+  if (!has_ended)
+    return keep_recalling(rota_.loop(), session.site().errands, std::move(work),
+                          std::chrono::milliseconds(1));
+  session.site().errands.add(
+      [work = std::move(work)] { recall_from_heirs(*work->process, work->heirs, work->writers); });
 }
 
 void Local::act(to_local::EndSeal& message) {

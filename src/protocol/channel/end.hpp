@@ -23,9 +23,12 @@ enum class Hold : uint8_t { kGranted, kAttached, kLeft };
 //   kRunning, kPartlyRecalled  kAgentRecalls   the agent   it has sealed the ring and borrowed the socket
 //   kAgentRecalls              either of them  either      that agent has died
 //   either of them             kPartlyRecalled that party  the socket has no room for the rest
-//   either of them             kNone           that party  the kernel has every byte, or the socket has
-//   failed
-enum class Run : uint8_t { kNone, kRunning, kWriterRecalls, kAgentRecalls, kPartlyRecalled };
+//   either of them             kNone           that party  the kernel has every byte, or has failed
+//   kWriterRecalls             kPartlyRecalled the agent   the writer has died, and an heir has the socket
+//   any but kAgentRecalls      kStranded       the agent   the writer has died, and no heir has been found
+//
+// A stranded ring is read in place, perhaps from a copy of the memory, so the agent never recalls it.
+enum class Run : uint8_t { kNone, kRunning, kWriterRecalls, kAgentRecalls, kPartlyRecalled, kStranded };
 
 // A Run, and above it a count of its changes. So nobody takes a living agent's recall for a dead one's.
 struct RunWord {

@@ -27,12 +27,21 @@ inline void freeze(Ring& ring) {
   ring.consumed.fetch_or(Ring::kFrozen);
 }
 
-// For the writer, who then sets reset-on-close. False if the reader has yet to pass the last recall's bytes.
+// For the writer, who then sets reset-on-close. False if the reader has yet to pass the last recall's bytes,
+// or the ring has been sealed.
 inline bool begin_run(const Ring& ring, End& writer, uint32_t given) {
-  if (writer.run() != Run::kNone || is_frozen(ring) || has_unread(ring)) return false;
+  const RunWord found{writer.run_word.load()};
+  if (found.run() != Run::kNone || is_frozen(ring) || has_unread(ring) || Tail{ring.tail.load()}.sealed())
+    return false;
   writer.given.store(given);
-  writer.set_run(Run::kRunning);
-  return true;
+  return writer.run_word.replace(found.word, found.then(Run::kRunning));
+}
+
+// For the agent, after it has sealed the ring. No run begins from then on, so an end with none needs no
+// recall.
+inline void bar_runs(End& writer) {
+  const RunWord found{writer.run_word.load()};
+  if (found.run() == Run::kNone) writer.run_word.replace(found.word, found.then(Run::kNone));
 }
 
 // The oldest few of the records that hold a ring's last bytes.
@@ -95,7 +104,7 @@ Recall recall(const View& view, Ring& ring, End& writer, Run party, Socket& sock
   const RunWord found{writer.run_word.load()};
   if (found.run() == Run::kNone) return Recall::kDone;
   const bool is_others = party == Run::kAgentRecalls
-                             ? found.run() == Run::kWriterRecalls
+                             ? found.run() == Run::kWriterRecalls || found.run() == Run::kStranded
                              : found.run() == Run::kAgentRecalls && socket.is_locked_by_agent();
   if (is_others || !writer.run_word.replace(found.word, found.then(party))) return Recall::kBusy;
   const Recall outcome =

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a VM migrates while its peer's killed parent is still dying, the connection that the parent's child takes over is reset.
-# Harm: reset
-# Rank: 63
-# Why: The agent can borrow no socket from a dying process, and the channel is sealed before it looks for an heir.
+# Status: fixed
 """If a VM migrates while its peer's killed parent is still dying, the connection that the child took over
 is reset.
 

@@ -302,6 +302,23 @@ void send_resets(const std::shared_ptr<Translator>& vm, const std::vector<Addres
   start_job([dead = std::move(dead)] { reset_in_turn(dead); });
 }
 
+void abort_partners(std::shared_ptr<const base::Descriptor> netns, std::set<uint64_t> cookies,
+                    const std::vector<AddressKey>& keys) {
+  SweepPlanner::SweepScope scope;
+  for (const AddressKey& key : keys) scope.peers.insert(key.address);
+  start_job([netns = std::move(netns), cookies = std::move(cookies), scope] {
+    Territory neighbour(std::make_shared<Translator>(netns->get()));
+    const Translator::Table by_host = Translator(base::current_netns().get()).read_after(kForever);
+    const SocketListing listing = neighbour.list(scope, *by_host);
+    SweepOrders orders;
+    for (const ListedSocket& socket : listing.sockets) {
+      if (cookies.contains(socket.cookie) && scope.peers.contains(socket.peer))
+        orders.resets.push_back(&socket);
+    }
+    neighbour.carry_out(orders);
+  });
+}
+
 void await_resets() {
   jobs().await_idle(2 * kErrorDue);
 }

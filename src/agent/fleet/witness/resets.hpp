@@ -29,6 +29,11 @@ using Neighbours = std::multimap<Address, std::shared_ptr<const base::Descriptor
 void send_resets(const std::shared_ptr<Translator>& vm, const std::vector<AddressKey>& keys,
                  const std::vector<ListedSocket>& sockets, const Neighbours& neighbours);
 
+// A socket that is killed in a run on rings leaves no numbers. Its partner is on this host, and is known by
+// its cookie. A job aborts those of `cookies` in `netns` whose peers are at the addresses of `keys`.
+void abort_partners(std::shared_ptr<const base::Descriptor> netns, std::set<uint64_t> cookies,
+                    const std::vector<AddressKey>& keys);
+
 // Waits for those jobs, unless they are stuck.
 void await_resets();
 

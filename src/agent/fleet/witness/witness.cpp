@@ -1,6 +1,7 @@
 #include "agent/fleet/witness/witness.hpp"
 
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -37,9 +38,15 @@ Link& link_to_witness() {
   return link;
 }
 
+ino_t inode_of(const base::Descriptor& netns) {
+  struct stat file {};
+  base::check(fstat(netns.get(), &file), "cannot look at a namespace");
+  return file.st_ino;
+}
+
 class Witness {
  public:
-  explicit Witness(int socket) : orders_(loop_, socket) {}
+  Witness(int socket, const WarnPartners& warn) : warn_(warn), orders_(loop_, socket) {}
 
   // Returns when the worker has ended.
   void run() {
@@ -98,7 +105,8 @@ class Witness {
       const auto entry = next++;
       if (entry->second.anchor != anchor) continue;
       Watch dead = std::move(watches_.extract(entry).mapped());
-      if (seen_alive == kForever) listings_.add(std::bind(reset_connections, std::move(dead), neighbours()));
+      if (seen_alive == kForever)
+        listings_.add(std::bind(reset_connections, std::move(dead), neighbours(), warn_));
     }
     watch_anchors();
   }
@@ -111,18 +119,25 @@ class Witness {
     return all;
   }
 
-  static void reset_connections(const Watch& dead, const Neighbours& neighbours) try {
+  static void reset_connections(const Watch& dead, const Neighbours& neighbours,
+                                const WarnPartners& warn) try {
     const auto vm = std::make_shared<Translator>(dead.netns->get());
     SocketTable table(vm->netns());
     const std::vector<ListedSocket> sockets = table.list({}, steady_now());
     send_resets(vm, dead.keys, sockets, neighbours);
     // A program that lives on goes on using its sockets. A running worker notes and aborts them first.
     std::this_thread::sleep_for(kUnheard);
+    auto partners = warn(inode_of(*dead.netns));
+    for (const auto& [address, netns] : neighbours) {
+      if (auto partner = partners.extract(inode_of(*netns)))
+        abort_partners(netns, std::move(partner.mapped()), dead.keys);
+    }
     table.reset(held_among(sockets));
   } catch (const std::exception& error) {
     log::warning("resets_not_sent", {{"error", error.what()}});
   }
 
+  const WarnPartners& warn_;
   asio::io_context loop_{1};
   asio::posix::stream_descriptor orders_;
   Anchors anchors_{loop_, std::bind_front(&Witness::note_end, this), [](Time) {}};
@@ -130,12 +145,12 @@ class Witness {
   const base::JobQueue listings_{SIZE_MAX, base::JobQueue::Growth::kAtOnce};
 };
 
-[[noreturn]] void serve(int socket) noexcept {
+[[noreturn]] void serve(int socket, const WarnPartners& warn) noexcept {
   prctl(PR_SET_NAME, "nearwire-resets");
   dup2(socket, STDIN_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);
   try {
-    Witness(STDIN_FILENO).run();
+    Witness(STDIN_FILENO, warn).run();
   } catch (const std::exception& error) {
     log::error("witness_failed", {{"error", error.what()}});
   }
@@ -159,7 +174,7 @@ void send(const Order& order, std::span<const AddressKey> keys, std::span<const 
 
 }  // namespace
 
-void start() {
+void start(const WarnPartners& warn) {
   std::array<int, 2> ends{};
   base::check(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
               "cannot make a socket pair");
@@ -168,7 +183,7 @@ void start() {
   // An agent that lacks the privilege has the usual buffer.
   setsockopt(near_end.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kOrdersBuffer, sizeof kOrdersBuffer);
   const pid_t child = base::check(fork(), "cannot start the witness");
-  if (child == 0) serve(far_end.get());
+  if (child == 0) serve(far_end.get(), warn);
   link_to_witness() = {std::move(near_end), child};
 }
 

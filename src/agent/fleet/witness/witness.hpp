@@ -5,12 +5,18 @@
 // takes a process for a VM's once any worker has confirmed that VM's departure or removal.
 #pragma once
 
+#include <functional>
+
 #include "agent/fleet/directory.hpp"
 
 namespace nearwire::fleet::witness {
 
+// Tells the channels of the VM in that namespace of its crash. Returns the cookies of the partners' sockets
+// whose peers have vanished, by namespace. Namespaces are named by their inodes here.
+using WarnPartners = std::function<std::map<ino_t, std::set<uint64_t>>(ino_t dead)>;
+
 // Call it once, before there are other threads. Without it, the calls below do nothing.
-void start();
+void start(const WarnPartners& warn);
 
 // A namespace is named by its cookie, and has one watch. A VM with no anchor counts only as a partner. None
 // of these waits, and one thread at a time may call.
