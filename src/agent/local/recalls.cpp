@@ -71,6 +71,7 @@ bool owes_bytes(const SlotEnd& writer) {
 bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed_by) {
   if ((writer.memory->header.state.load() & Header::died(1 - static_cast<int>(writer.side))) == 0)
     return false;
+  if (writer.peer().has_ended.load() != 0) return false;  // behind its own FIN, TCP gives EPIPE too
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
   pollfd end{socket, POLLRDHUP, 0};
   if (poll(&end, 1, std::max(static_cast<int>(left.count()), 0)) <= 0) return false;
