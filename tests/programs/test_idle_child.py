@@ -150,9 +150,8 @@ def is_linger(number, _descriptor, _level, option, *_):
 MOMENTS = {"frozen": [is_recall], "sent": [is_recall, is_linger]}
 
 
-@RUN_DIES_WITH_PARENT
 @pytest.mark.parametrize("moment", MOMENTS)
-@pytest.mark.parametrize("agent", ["frozen", "back"])
+@pytest.mark.parametrize("agent", [pytest.param("frozen", marks=RUN_DIES_WITH_PARENT), "back"])
 def test_a_parent_is_killed_while_it_recalls_its_answer(lab, moment, agent):
     with child_takes_over(lab, order="stop with no answer") as server:
         leave_answer_unread(lab, server, server.caller)
