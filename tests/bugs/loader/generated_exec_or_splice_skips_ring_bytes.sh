@@ -25,7 +25,6 @@ int main(int count, char **words, char **environment) {
   void *code = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   int s = warm_connection();
   if (!CONTROL) call = memcpy(code, OWN_CALL, sizeof OWN_CALL);
-  sleep(1);
   if (strcmp(words[1], "splice") == 0) pipe(ends), read_tail_and_exit(s, by_splice);
   dup2(s, 0);
   return call(SYS_execve, words[0], (char *[]){words[0], NULL}, environment);

@@ -15,12 +15,15 @@ import ctypes, mmap, os, select, socket, struct
 near, far = socket.socketpair()
 if os.fork() == 0:
     s = socket.socket(fileno=socket.recv_fds(far, 1, 1)[1][0])
-    print(len(s.makefile("rb").read()), "bytes, then a clean EOF", flush=True), os._exit(0)
+    select.select([s], [], [], 0.3)  # for recalled bytes, as in tail.h
+    first = s.recv(1, socket.MSG_DONTWAIT)
+    s.send(first)
+    print(len(first + s.makefile("rb").read()), "bytes, then a clean EOF", flush=True), os._exit(0)
 code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
 code.write(b"\xb8\x2e\0\0\0\x0f\x05\xc3")  # mov $SYS_sendmsg, %eax; syscall; ret
 own = ctypes.CFUNCTYPE(ctypes.c_long, ctypes.c_int, ctypes.c_char_p, ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
 s = socket.create_connection((os.environ["PEER"], 7000))
-for _ in range(3000): s.send(b"x"), s.recv(1)
+for _ in range(3000): s.send(b"w"), s.recv(1)
 select.select([s], [], [])
 kept = []
 def at(data): return kept.append(ctypes.create_string_buffer(data)) or ctypes.addressof(kept[-1])

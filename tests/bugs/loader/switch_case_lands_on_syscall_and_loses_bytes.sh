@@ -1,7 +1,6 @@
 #!/bin/bash
 # Status: fixed
 # Ringless: The cure keeps this program on TCP.
-# Prints: 1000 bytes, then a clean EOF
 #
 # Where a jump table leads straight to a `syscall`, that call goes round Nearwire with no trap. Here a read
 # in ordinary clang -O2 code misses 1000 bytes that are in the ring, and reports a clean end of file.
@@ -11,10 +10,8 @@
 . "$(dirname "$0")/scenarios/tail.sh"
 
 cat >client.c <<'END'
-#include <arpa/inet.h>
-#include <stdio.h>
 #include <sys/syscall.h>
-#include <unistd.h>
+#include "tail.h"
 enum { READ_STDIN, READ_HEADER, READ_BODY, READ, WRITE, READV, WRITEV };
 __attribute__((noinline)) long transfer(long file, char *bytes, long size, int kind) {
   long number = SYS_read, result;
@@ -31,17 +28,13 @@ __attribute__((noinline)) long transfer(long file, char *bytes, long size, int k
   asm volatile("syscall" : "=a"(result) : "a"(number), "D"(file), "S"(bytes), "d"(size) : "rcx", "r11", "memory");
   return result;
 }
-int main(int count, char **arguments) {
-  struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(arguments[1])}};
-  int s = socket(AF_INET, SOCK_STREAM, 0);
-  if (connect(s, (void *)&to, sizeof to)) return 2;
-  char bytes[4096] = "";
-  for (int i = 0; i < 3000; ++i) write(s, bytes, 1), read(s, bytes, 1);
-  long total = 0, got;
-  while ((got = transfer(s, bytes, sizeof bytes, READ)) > 0) total += got;
-  printf("%ld bytes, then %s\n", total, got ? "an error" : "a clean EOF");
+volatile int reading = READ;
+ssize_t take(int s, void *bytes, size_t size) { return transfer(s, bytes, size, reading); }
+int main(void) {
+  int s = warm_connection();
+  read_tail_and_exit(s, take);
 }
 END
 clang -w -O2 $([ $control = 1 ] && echo -fno-jump-tables) client.c -o client || exit 2
-compare ./client "$PEER"
+compare_tails ./client
 exit $result
