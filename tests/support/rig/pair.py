@@ -22,7 +22,7 @@ import time
 
 from rig.commands import NEARWIRE as NW, SCRIPT, nw, spawn
 from rig.lab import conclude_in_lab, in_vm
-from rig.verdict import CONTROL, PLAIN, NotSetUp
+from rig.verdict import CONTROL, PLAIN, Missed, NotSetUp
 
 
 class End:
@@ -91,8 +91,9 @@ def has_ring_bytes(end):
 
 
 def need_ring_bytes(end):
+    """The agent recalls them after a second, which a busy machine can let pass."""
     if not has_ring_bytes(end):
-        raise NotSetUp("the bytes are not in a ring")
+        raise Missed("the bytes are not in a ring")
 
 
 def load_library(end, source):

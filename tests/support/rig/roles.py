@@ -14,7 +14,7 @@ import time
 
 from rig.commands import NEARWIRE as NW, SCRIPT, children, expect, hear, nw, spawn, tell, until
 from rig.lab import LAB, conclude_in_lab, in_vm, lab, status
-from rig.verdict import CONTROL, PLAIN, NotSetUp
+from rig.verdict import CONTROL, PLAIN, Missed, NotSetUp
 from rig.warming import rounds_onto_rings
 
 ROUNDS = 60
@@ -96,7 +96,7 @@ def in_ring(s):
 def need_ring(count):
     print(f"bytes unread in the ring: {count}")
     if int(count) == 0 and not PLAIN:
-        raise NotSetUp("the ring carried nothing")
+        raise Missed("the ring has nothing, perhaps since the agent has recalled it")
 
 
 def runs(data):
