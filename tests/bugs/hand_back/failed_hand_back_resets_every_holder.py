@@ -3,8 +3,8 @@
 """With the agent frozen, one call that needs a recall resets the connection for all its holders.
 
 Each reader has 1,000 unread ring bytes. It sets SO_RCVLOWAT, passes the socket with sendmmsg, or forks a
-child that enters a seccomp sandbox. That call or that child may fail, but may not read past the bytes, and
-the reader must still get them. sandbox_without_agent_loses_socket has the child's EAGAIN.
+child that enters a seccomp sandbox. That child may get EAGAIN, as sandbox_without_agent_loses_socket shows, but no
+other error and no later bytes. The reader must still get them all.
 `control` leaves the agent running.
 """
 
@@ -31,11 +31,11 @@ def pass_in_a_batch(c):
 
 def fork_a_sandbox(c):
     if os.fork():
-        return "the child read past the bytes" if os.wait()[1] else "the child was served, or had an error"
+        return "the child failed, or read past the bytes" if os.wait()[1] else "the child was served, or has to wait"
     allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
     libc.prctl(22, 2, ctypes.create_string_buffer(struct.pack("HP", 1, ctypes.addressof(allow))), 0, 0)
     came = outcome(lambda: c.recv(2000, socket.MSG_PEEK | socket.MSG_DONTWAIT))
-    os._exit(came not in (1000, "ECONNRESET", "ENOTCONN", "EAGAIN"))
+    os._exit(came not in (1000, "EAGAIN"))
 
 
 def main():
