@@ -15,3 +15,4 @@ add_custom_command(OUTPUT ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/sleeper_musl
   DEPENDS sleeper.c)
 add_custom_target(sleepers ALL DEPENDS sleeper sleeper_static ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/sleeper_musl)
 add_pytest(migration.sleepers test_sleepers.py)
+add_pytest(migration.full_rings test_full_rings.py)
