@@ -287,18 +287,21 @@ os.execv(sys.executable, [sys.executable, "-c", {heir!r}])
 
 
 BYSTANDER = """
-began = time.monotonic()
+def is_child_before_its_exec():
+    children = open(f"/proc/self/task/{os.getpid()}/children").read().split()
+    return os.path.realpath(sys.executable) in [os.path.realpath(f"/proc/{child}/exe") for child in children]
 def look_on():
     while True:
+        was_waiting = is_child_before_its_exec()
         socket.socket().close()
-        print("bystander at", time.monotonic() - began, flush=True)
-        time.sleep(0.2)
+        print("in the wait" if was_waiting and is_child_before_its_exec() else "outside it", flush=True)
+        time.sleep(0.01)
 threading.Thread(target=look_on, daemon=True).start()
 import ctypes
 connection.set_inheritable(True)
 os.environ.clear()
 status = ctypes.CDLL(None).system(b"head -c 6 <&%d" % connection.fileno())
-print("head failed" if status else "head succeeded", "at", time.monotonic() - began, flush=True)
+os.write(1, b"head failed" if status else b"head succeeded")
 """
 
 
@@ -310,7 +313,7 @@ def test_a_wait_for_a_recall_stalls_no_other_thread(make_lab):
     leave_unread(lab, server, client)
     pause_agent(lab)
     go_on(server)
-    wait_until(lambda: server.output().count("bystander at") > 10, "the other thread to go on")
+    wait_until(lambda: server.output().count("in the wait") >= 3, "the other thread to go on")
     assert "head" not in server.output()
     client.finish()
     assert re.search("unread.*head succeeded", server.finish(), re.DOTALL)
