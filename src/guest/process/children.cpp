@@ -134,7 +134,7 @@ void before_exit() {
     }
   }
   for_each_open_socket([](Socket& socket) {
-    if (socket.out.has_run) end_run_beside_writers(socket);
+    if (socket.out.has_run) end_run_beside_writers(socket, Afterwards::kCloses);
   });
 }
 

@@ -33,7 +33,8 @@ inline void stamp_end(const Socket& socket) {
 
 inline constexpr uint64_t kUnstampedEnd = UINT64_MAX;
 
-// The tick at which the peer did so, rounded up. kUnstampedEnd if it is known to have been killed, or else 0.
+// The tick at which the peer did so, or the agent heard of its death, rounded up. kUnstampedEnd if it is only
+// known to have been killed, or else 0.
 inline uint64_t time_of_peers_end(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return socket.peer_ended_at;
@@ -42,7 +43,8 @@ inline uint64_t time_of_peers_end(const Socket& socket) {
   const channel::End& peers = peers_end(socket);
   if (peers.has_ended.load() == 0) {
     const uint32_t header = socket.mapping->shared->header.state.load();
-    return (header & channel::Header::died(1 - socket.side)) != 0 ? kUnstampedEnd : 0;
+    if ((header & channel::Header::died(1 - socket.side)) == 0) return 0;
+    if (peers.ended_at.load() == 0) return kUnstampedEnd;
   }
   const uint32_t stamp = peers.ended_at.load();
   const uint64_t soon = (to_counter(ticks_now()) >> kEndStampShift) + 1;

@@ -93,6 +93,7 @@ bool join_holders(Socket& socket) {
   if (!end_other_holders_rings(socket)) return false;
   set_process_mark(descriptor, wire::kSettledHolderMark);
   if (in_vfork_child(front::this_thread())) return true;  // whose marks are not its parent's
+  learn_of_relatives_error(socket);
   const Locked locked(process_lock);
   socket.holders.end_idleness();
   if (!is_marked) socket.holders.disown(descriptor);

@@ -1,4 +1,4 @@
-// What a socket remembers of the amounts that it moves. See room.hpp and upkeep.hpp.
+// What a socket remembers of the amounts that it moves. See room.hpp, progress.hpp and upkeep.hpp.
 #pragma once
 
 #include <cstdint>
@@ -42,6 +42,7 @@ struct Flow {
   // Under the receiving turn.
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
+  int64_t shown_at;       // when the writer was last shown progress
 
   // Under the sending turn.
   Peak sent;
@@ -51,6 +52,7 @@ struct Flow {
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
   Atomic<uint32_t> wanted_buffer;  // the size that the agent has yet to be seen to set, or 0
   int64_t widen_at;                // when the agent may next be asked to
+  Atomic<int64_t> refused_at;      // when the kernel cut its last write short, or 0 if it did not
   uint64_t recalled_bytes;         // of all that it has written to rings
   int64_t credit;                  // how long it may wait for its reader. See pace.hpp
   uint64_t credited_bytes;         // all that had been written to rings when that was last raised

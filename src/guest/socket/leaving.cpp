@@ -143,14 +143,20 @@ void settle_at_end(Socket& socket) {
   insist_on_end_of_run(socket);
 }
 
-void insist_on_end_of_run(Socket& socket) {
+// The agent's descriptor keeps the socket open, and resets it if that agent dies.
+void insist_on_end_of_run(Socket& socket, Afterwards afterwards) {
+  constexpr int64_t kUsualRecall = 100 * kMillisecond;
   for (Patience patience(Patience::kForOwnRun); end_run(socket) != Recall::kDone;) {
+    if (patience.spent() > kUsualRecall && is_agent_recalling(socket)) {
+      if (afterwards == Afterwards::kCloses) return;
+      patience.renew();
+    }
     if (!patience.nap()) return abandon_run(socket);
   }
 }
 
 // The seal has voided the other thread's write, but only a party with the turn, or the agent, may recall.
-void end_run_beside_writers(Socket& socket) {
+void end_run_beside_writers(Socket& socket, Afterwards afterwards) {
   for (Patience patience(Patience::kForOwnRun); !socket.out.turn.try_for(kMillisecond);) {
     if (!patience.nap()) return;
     const Locked locked(process_lock);
@@ -158,7 +164,7 @@ void end_run_beside_writers(Socket& socket) {
     if (patience.is_time_to_ask())
       tell_agent(wire::Recall{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
   }
-  if (socket.slot.load() != nullptr) insist_on_end_of_run(socket);
+  if (socket.slot.load() != nullptr) insist_on_end_of_run(socket, afterwards);
   end_turn(socket, socket.out.turn);
 }
 
@@ -238,7 +244,7 @@ void close_socket(Socket& socket) {
   if (socket.slot.load() != nullptr) {
     stamp_end(socket);
     seal_rings(socket);
-    has_map_sent_in_run(socket) ? abandon_run(socket) : insist_on_end_of_run(socket);
+    has_map_sent_in_run(socket) ? abandon_run(socket) : insist_on_end_of_run(socket, Afterwards::kCloses);
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);
       if (const uint32_t events = poll_now(socket.descriptor, 0)) events_after_death(socket, events);

@@ -56,9 +56,11 @@ bool is_in_short_call(Socket& socket);
 // When no call is under way, and before the kernel's socket is closed.
 void close_socket(Socket& socket);
 
-// With the sending turn. Waits until the run is over, and resets the connection if that takes seconds.
-void insist_on_end_of_run(Socket& socket);
+enum class Afterwards { kGoesOn, kCloses };
+// With the sending turn. Waits until the run is over, and resets the connection if that takes seconds. An agent
+// that is held up in its recall costs only time, and a socket that closes leaves the rest to it.
+void insist_on_end_of_run(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);
 // The same after a seal, with no lock or turn, though another thread may be stalled in its write.
-void end_run_beside_writers(Socket& socket);
+void end_run_beside_writers(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);
 
 }  // namespace nearwire::guest

@@ -27,6 +27,7 @@ uint32_t as_after_fin(const Socket& socket, uint32_t events) {
 
 }  // namespace
 
+// A reset that answers a probe may come from a crashed VM's successor.
 bool has_peer_closed(Socket& socket) {
   if (socket.has(Fact::kPeerHasClosed)) return true;
   channel::Slot* slot = socket.slot.load();
@@ -35,7 +36,8 @@ bool has_peer_closed(Socket& socket) {
     return false;
   const channel::End& peers = peers_end(socket);
   if (peers.run() == Run::kNone || peers.has_left() || peers.always_resets.load() != 0 ||
-      !has_peer_read_everything(socket, *slot) || !socket.mapping->has_peer_been_killed())
+      !has_peer_read_everything(socket, *slot) || has_unanswered_probe(socket.descriptor) ||
+      !socket.mapping->has_peer_been_killed())
     return false;
   socket.note(Fact::kPeerHasClosed);
   post_news(socket, SocketNews::kUnsettled);
@@ -45,8 +47,9 @@ bool has_peer_closed(Socket& socket) {
 void take_reset_for_fin(Socket& socket) {
   int error = 0;
   const MayTakeError taking(socket);
-  if (get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) && error != 0 && error != ECONNRESET)
-    hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
+  if (!get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) || error == 0 || error == ECONNRESET) return;
+  if (error != EPIPE) socket.forget(Fact::kPeerHasClosed);
+  hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
 }
 
 // The agent may freeze the ring once more, if it has yet to hear of the death.

@@ -4,6 +4,7 @@
 
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/socket/progress.hpp"
 
 namespace nearwire::guest {
 
@@ -32,7 +33,11 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     socket.kernel_news.set();
     events = events_after_death(socket, events);
   }
-  if ((events & kWritable) != 0) socket.out.kernel_has_room.store_release(true);
+  if ((events & kWritable) != 0) {
+    socket.out.kernel_has_room.store_release(true);
+  } else if ((wanted & kWritable) != 0 && has_early_room(socket)) {
+    events |= kWritable;
+  }
   if (is_buffered) events |= kReadable;
   if (held_error(socket) != 0) events |= POLLERR;
   return events & (wanted | kAlwaysReported);

@@ -12,6 +12,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/pace.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
@@ -313,7 +314,10 @@ class Reception {
   void note_kernels_answer(long result, size_t end) {
     if (result > 0 && !peek_) socket_.in.tcp.add(result);
     if (!socket_.is(State::kRing)) return;
-    if (result > 0 && !peek_) transfer_.note_last_bytes(socket_.flow.rerouting.last_taken, end, result);
+    if (result > 0 && !peek_) {
+      transfer_.note_last_bytes(socket_.flow.rerouting.last_taken, end, result);
+      show_progress(socket_);
+    }
     if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
       refresh_kernel_news();
     // The kernel delays its ACK for the reply to carry. A reply by ring carries none, and Nagle's algorithm

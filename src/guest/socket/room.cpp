@@ -15,28 +15,39 @@
 namespace nearwire::guest {
 namespace {
 
-// The last of the three numbers in net.ipv4.tcp_wmem, or its default.
-uint32_t read_greatest_buffer() {
-  char text[48] = {};
-  const GuestTakesNumbers taking;
-  const long file = sys(SYS_open, "/proc/sys/net/ipv4/tcp_wmem", O_RDONLY | O_CLOEXEC);
-  const long size = sys(SYS_read, file, text, sizeof text);
-  sys(SYS_close, file);
-  uint32_t greatest = 4 << 20;
-  if (size > 0) std::from_chars(text + std::string_view(text, size).rfind('\t') + 1, text + size, greatest);
-  return greatest;
-}
+// The last number in one of the kernel's settings. Opening its file costs several times what a spill does.
+class Setting {
+ public:
+  constexpr Setting(const char* path, uint32_t usual) : path_(path), usual_(usual) {}
 
-// Opening that file costs several times what a spill does.
-uint32_t greatest_automatic_buffer() {
-  static constinit Atomic<uint32_t> greatest;
-  static constinit Atomic<int64_t> stale_at;
-  if (const int64_t now = rough_now(); now >= stale_at.load()) {
-    greatest.store(read_greatest_buffer());
-    stale_at.store(now + 10 * kSecond);
+  uint32_t get() {
+    if (const int64_t now = rough_now(); now >= stale_at_.load()) {
+      value_.store(read());
+      stale_at_.store(now + 10 * kSecond);
+    }
+    return value_.load();
   }
-  return greatest.load();
-}
+
+ private:
+  [[nodiscard]] uint32_t read() const {
+    char text[48] = {};
+    const GuestTakesNumbers taking;
+    const long file = sys(SYS_open, path_, O_RDONLY | O_CLOEXEC);
+    const long size = sys(SYS_read, file, text, sizeof text);
+    sys(SYS_close, file);
+    uint32_t value = usual_;
+    if (size > 0) std::from_chars(text + (std::string_view(text, size).rfind('\t') + 1), text + size, value);
+    return value;
+  }
+
+  const char* path_;
+  uint32_t usual_;
+  Atomic<uint32_t> value_;
+  Atomic<int64_t> stale_at_;
+};
+
+constinit Setting greatest_automatic_buffer("/proc/sys/net/ipv4/tcp_wmem", 4 << 20);
+constinit Setting usual_most_unsent("/proc/sys/net/ipv4/tcp_notsent_lowat", UINT32_MAX);
 
 // The kernel charges a buffer for each packet's overhead too, and calls a socket writable only while a third
 // of it is free.
@@ -51,7 +62,7 @@ void widen_to(Socket& socket, uint64_t earned) {
   constexpr int64_t kBetweenRequests = 10 * kMillisecond;
   Flow& flow = socket.flow;
   if (earned <= flow.send_buffer || rough_now() < flow.widen_at) return;
-  const uint32_t greatest = greatest_automatic_buffer();
+  const uint32_t greatest = greatest_automatic_buffer.get();
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
   const bool is_automatic = !kSendBuffer.is_locked(socket.descriptor);
   const uint32_t size = is_automatic ? kSendBuffer.grow_towards(socket.descriptor, wanted) : 0;
@@ -65,6 +76,12 @@ void widen_to(Socket& socket, uint64_t earned) {
 }
 
 }  // namespace
+
+uint32_t most_unsent(int descriptor) {
+  uint32_t own = 0;
+  get_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, own);
+  return own != 0 ? own : usual_most_unsent.get();
+}
 
 // A program that sizes its buffers is asking for back-pressure, and may have chosen a very small one.
 void load_ring_limit(Socket& socket) {
@@ -85,12 +102,13 @@ void widen_for_ring(Socket& socket, size_t bytes) {
   if (limit > socket.out.limit) widen_to(socket, (limit / kEighthsForRing + 1) * 8);
 }
 
-// The kernel's own size is about four times its congestion window, with the overhead of packets.
+// The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
+// is faster on rings than the kernel's tuning, so a socket takes a whole ring's worth in any case.
 void widen_send_buffer(Socket& socket, size_t bytes) {
   Flow& flow = socket.flow;
   flow.sent.note(read_by_peer(socket));
   if (unread_on_tcp(socket) + socket.out.ring.unread() + bytes > flow.send_buffer / 2)
-    widen_to(socket, std::bit_floor(4 * flow.sent.most));
+    widen_to(socket, std::max<uint64_t>(std::bit_floor(4 * flow.sent.most), flow.most_in_ring));
 }
 
 void ask_to_widen(Socket& socket) {

@@ -17,6 +17,9 @@ namespace nearwire::guest {
 // others.
 inline constexpr uint32_t kRingBytes = 1U << 20;
 
+// The socket's TCP_NOTSENT_LOWAT, or else its VM's. Needs no turn.
+uint32_t most_unsent(int descriptor);
+
 // Sets `Sending::limit` from the socket's options.
 void load_ring_limit(Socket& socket);
 

@@ -5,6 +5,7 @@
 #include "guest/link/session.hpp"
 #include "guest/socket/buffer_size.hpp"
 #include "guest/socket/guard.hpp"
+#include "guest/socket/patience.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "protocol/wire/recall.hpp"
@@ -95,9 +96,19 @@ int descriptor_for_recall(const Socket& socket, bool has_bytes) {
   return is_sure ? socket.descriptor : -1;
 }
 
+// Only the reader can still save a connection whose bytes cannot be recalled.
+void await_last_read(Socket& socket) {
+  notify_peer(socket);
+  if (Thread& thread = front::this_thread(); thread.owes_wakes) flush_wakes(thread);
+  const channel::Ring& ring = socket.out.ring.ring();
+  for (Patience patience; has_unread(ring) && !is_frozen(ring) && patience.nap();) {
+  }
+}
+
 Recall recall_bytes(Socket& socket, WritersSocket& kernel, int descriptor) {
   socket.out.ring.publish_unknown();
   const TakingStep taking(socket);
+  if (kernel.has_send_program()) await_last_read(socket);
   const Recall outcome = channel::recall(socket.mapping->view, socket.out.ring.ring(), own_end(socket),
                                          Run::kWriterRecalls, kernel);
   if (kernel.sent() != 0) count_recalled(socket, kernel.sent());
@@ -156,6 +167,11 @@ bool pass_recalled(Socket& socket) {
   if (peers_end(socket).run() != Run::kNone) return false;
   socket.in.ring.skip_recalled();
   return true;
+}
+
+bool is_agent_recalling(const Socket& socket) {
+  return own_end(socket).run() == Run::kAgentRecalls &&
+         wire::RecallingSocket<SystemCalls>(socket.descriptor).is_locked_by_agent();
 }
 
 bool has_unread_in_ring(const Socket& socket) {

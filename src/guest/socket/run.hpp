@@ -13,8 +13,8 @@ using channel::Run;
 
 // `given` is the kernel's count of the bytes that it has taken to send. False if the ring must stay unused.
 bool begin_run(Socket& socket, uint32_t given);
-// Before the kernel's socket sends anything, or reaches a holder that might. It never waits. If the run is
-// over, the socket may hold an error that this has met.
+// Before the kernel's socket sends anything, or reaches a holder that might. If the run is over, the socket
+// may hold an error that this has met. It waits only in a socket map, for a second at most.
 Recall end_run(Socket& socket);
 // For a run that cannot be ended. The connection fails visibly.
 void abandon_run(Socket& socket);
@@ -24,6 +24,9 @@ bool pass_recalled(Socket& socket);
 
 // The rest need no lock.
 
+// With a slot. Whether a living agent is in the middle of its recall, which it will finish however long it is
+// held up.
+bool is_agent_recalling(const Socket& socket);
 // Whether the socket has a slot, and bytes that are to be read in its ring.
 bool has_unread_in_ring(const Socket& socket);
 // Whether bytes have left the ring, and no read has met them in the kernel's queue yet.

@@ -13,6 +13,7 @@
 #include "guest/socket/pace.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
@@ -230,11 +231,18 @@ class Transmission {
     return failure_ != 0;
   }
 
-  // It is sending the ring's bytes, which takes it some microseconds.
+  // It is sending the ring's bytes, which as a rule takes it some microseconds. If it is held up, a call that
+  // may block waits as for room. Any other waits too, since no edge would follow an EAGAIN.
   bool wait_for_agent() {
+    if (may_block() && for_agent_.spent() > kLongWaitForRoom) {
+      if (!std::exchange(waited_, true)) deadline_ = Deadline(socket_.options.send_timeout);
+      if (signal_is_held()) return end_with(interrupted(deadline_));
+      if (deadline_.remaining() == 0) return end_with(-EAGAIN);
+    }
     if (for_agent_.nap()) return true;
+    for_agent_.renew();
     const InTurn turn(socket_, socket_.out.turn);
-    if (end_run(socket_) != Recall::kDone) abandon_run(socket_);
+    if (end_run(socket_) != Recall::kDone && !is_agent_recalling(socket_)) abandon_run(socket_);
     return true;
   }
 
@@ -259,6 +267,7 @@ class Transmission {
     --tcp.calls;
     socket_.tcp_under_way -= span_;
     socket_.out.kernel_has_room.store_release(false);
+    socket_.flow.refused_at.store_release(result < static_cast<long>(span_) ? rough_now() : 0);
     if (result > 0) {
       tcp.add(result);
       transfer_.done += result;
@@ -325,10 +334,16 @@ class Transmission {
     if (result < 0) fail(result);
   }
 
+  // Early room matters to a call that is timed, or short enough for its program to time.
+  [[nodiscard]] bool wants_early_room() const {
+    return socket_.is(State::kRing) &&
+           (socket_.options.send_timeout != Deadline::kNever || transfer_.size <= kRingBytes);
+  }
+
   // The rest of a write can be one call of the kernel's. That could be no TakingStep, so it is not for a
-  // shared socket.
+  // shared socket. Nor would it notice early room.
   [[nodiscard]] bool may_go_on_in_one_call() const {
-    return !waited_ && !goes_on_in_one_call_ && !transfer_.must_step_in_turn() &&
+    return !waited_ && !goes_on_in_one_call_ && !transfer_.must_step_in_turn() && !wants_early_room() &&
            !socket_.holders.may_be_shared() && !awaits_widening(socket_) && !socket_.out.has_run;
   }
 
@@ -355,9 +370,13 @@ class Transmission {
     }
     if (has_timed_out_) return end_with(-EAGAIN);
     handle_agent_notices();
-    const int64_t longest = awaits_widening(socket_) || socket_.out.has_run ? kSecond : Deadline::kNever;
+    // Each look takes whatever room there is, the one after the timeout too.
+    const bool looks = wants_early_room();
+    const int64_t longest = looks                                             ? kLongWaitForRoom
+                            : awaits_widening(socket_) || socket_.out.has_run ? kSecond
+                                                                              : Deadline::kNever;
     has_timed_out_ = !await_kernel(descriptor(), POLLOUT, deadline_, longest);
-    if (has_timed_out_) return transfer_.goes_in_pieces || end_with(-EAGAIN);
+    if (has_timed_out_) return looks || transfer_.goes_in_pieces || end_with(-EAGAIN);
     return !signal_is_held() || end_with(interrupted(deadline_));
   }
 

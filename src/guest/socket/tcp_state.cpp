@@ -10,6 +10,11 @@ TcpState tcp_state(int descriptor) {
   return static_cast<TcpState>(state);
 }
 
+bool has_unanswered_probe(int descriptor) {
+  tcp_info info{};
+  return get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) && info.tcpi_probes != 0;
+}
+
 std::optional<KernelQueue> look_at_queue(int descriptor, unsigned long request, __u64 tcp_info::*counter) {
   KernelQueue queue{};
   if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, queue.info)) return std::nullopt;

@@ -16,6 +16,9 @@ inline bool peers_stream_has_ended(TcpState state) {
   return state > TcpState::kFinWait2;
 }
 
+// Only an acknowledgement makes the kernel forget one.
+bool has_unanswered_probe(int descriptor);
+
 // One of the kernel's queues, and its counters at the same moment.
 struct KernelQueue {
   tcp_info info;

@@ -15,6 +15,7 @@
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/socket/tcp_state.hpp"
 #include "guest/socket/warming.hpp"
 
 namespace nearwire::guest {
@@ -53,12 +54,6 @@ bool needs_probes(int descriptor, int64_t idle, int64_t until_put_back) {
          timeout_ms * kMillisecond - idle > idle - until_put_back + interval_seconds * kSecond;
 }
 
-// Only a packet makes the kernel forget it, and it would count towards the end of the next quiet spell.
-bool has_unanswered_probe(int descriptor) {
-  tcp_info info{};
-  return get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) && info.tcpi_probes != 0;
-}
-
 // The peer has just shown that it lives. Otherwise the kernel would probe a busy connection, and with a short
 // TCP_USER_TIMEOUT it ends one after a single probe is lost. Turning keepalive on starts its timer afresh.
 void put_keepalive_back(Socket& socket, int64_t now) {
@@ -70,6 +65,7 @@ void put_keepalive_back(Socket& socket, int64_t now) {
   get_option(socket.descriptor, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
   const int64_t idle = idle_seconds * kSecond;
   socket.flow.keepalive_at = now + idle / 4;
+  // It would count towards the end of the next quiet spell.
   if (has_unanswered_probe(socket.descriptor)) seal_at_once(socket, *socket.slot.load());
   if (needs_probes(socket.descriptor, idle, idle / 4)) return;
   set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 0);

@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/progress.hpp"
 #include "guest/socket/warming.hpp"
 #include "guest/wait/watches.hpp"
 
@@ -18,13 +19,23 @@ void move_to_back(Watch& watch, uint64_t ready_at) {
   append(watch, ready_at);
 }
 
-// Lists the watch if bytes have come since it last had any. True if it did.
+// A mark with no bytes may be a slow reader's. True if it has listed the watch.
+[[gnu::cold, gnu::noinline]] bool note_room(Watch& watch) {
+  if (!has_early_room(static_cast<const Socket&>(*watch.target))) return false;
+  watch.has_edge = true;
+  watch.heard = 0;
+  list(watch);
+  return true;
+}
+
+// Lists the watch if bytes have come since it last had any, or room has. True if it did.
 //
 // The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
 // little. A watch that is still listed for bytes that have since been read takes its new place.
 bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
   const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
-  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0) return false;
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
+    return (watch.events & kWritable) != 0 && note_room(watch);
   watch.has_edge = true;
   const uint64_t stamp = stamp_of(incoming);
   if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;

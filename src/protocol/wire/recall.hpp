@@ -15,6 +15,7 @@
 #include <span>
 
 #include "protocol/wire/marks.hpp"
+#include "protocol/wire/socket_map.hpp"
 
 namespace nearwire::wire {
 
@@ -39,8 +40,24 @@ class RecallingSocket {
     }
   }
 
-  // Returns how many bytes the kernel has taken, 0 if it has no room, or -errno.
+  // Whether a socket map's program gets the socket's sends. TCP's own `sendmsg` refuses a control message that
+  // is cut short, and such a program's does not look at it. With no bytes, neither does anything else.
+  [[nodiscard]] bool has_send_program() {
+    const auto receive = [this](msghdr* message, int flags) {
+      return Kernel::call(SYS_recvmsg, descriptor_, message, flags);
+    };
+    if (!is_in_socket_map(receive)) return false;
+    cmsghdr cut_short{};
+    const msghdr nothing{nullptr, 0, nullptr, 0, &cut_short, sizeof cut_short, 0};
+    const long result = Kernel::call(SYS_sendmsg, descriptor_, &nothing, kFlags);
+    if (result != -EINVAL) note_error(result);
+    return result == 0;
+  }
+
+  // Returns how many bytes the kernel has taken, 0 if it has no room, or -errno. A map's program could change
+  // bytes that were written before it came, so that is an error too.
   long send(std::span<iovec> pieces) {
+    if (has_send_program()) return -EPERM;
     const msghdr message{nullptr, 0, pieces.data(), pieces.size(), nullptr, 0, 0};
     const auto attempt = [&] { return Kernel::call(SYS_sendmsg, descriptor_, &message, kFlags); };
     long result = attempt();
@@ -51,8 +68,8 @@ class RecallingSocket {
       set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, programs);
     }
     if (result == -EAGAIN) return 0;
-    if (result < 0 && result != -EPIPE) error_ = static_cast<int>(-result);
-    return result;
+    note_error(result);
+    return result > 0 && has_send_program() ? -EPERM : result;
   }
 
   // The reader may have seen the bytes already, so nothing may hold them back. This option sends them.
@@ -78,6 +95,10 @@ class RecallingSocket {
 
  private:
   static constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+
+  void note_error(long result) {
+    if (result < 0 && result != -EPIPE) error_ = static_cast<int>(-result);
+  }
 
   template <typename T>
   bool get(int level, int name, T& value) const {
