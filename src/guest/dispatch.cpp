@@ -31,6 +31,7 @@
 #include "guest/socket/locks.hpp"
 #include "guest/socket/options.hpp"
 #include "guest/socket/other_file.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/splice.hpp"
 #include "guest/socket/transfer.hpp"
@@ -127,6 +128,8 @@ long judge_direct_end(Socket& socket, const Call& /*call*/) {
   const long lost = has_lost ? take_unread_reset(socket.descriptor) : 0;
   if (socket.has(Fact::kHadEarlyCall)) settle_at_end(socket);
   const long held = take_held_error(socket);
+  if (held == 0 && lost == 0) return error_for_skipped_bytes(socket);
+  socket.note(Fact::kReadHasFailed);
   return held != 0 ? held : lost;
 }
 

@@ -32,12 +32,18 @@ bool is_holder_between_marks(int descriptor) {
          find_mark(descriptor, wire::kSettledHolderMark);
 }
 
+// The peer's guest takes a reset in a dead writer's run for that writer's end of file, unless its kernel has
+// counted a byte that the run does not explain. An urgent one stays out of the stream.
+void reset_in_others_run(Socket& socket) {
+  sys(SYS_sendto, socket.descriptor, "", 1, MSG_OOB | MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+  reset_connection(socket, socket.descriptor);
+}
+
 // The holder that had the slot was killed. If its run was open, nobody can put its ring's bytes before the
 // next.
 void take_over_from_dead_holder(Socket& socket) {
   const int descriptor = socket.descriptor;
-  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor))
-    reset_connection(socket, descriptor);
+  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor)) reset_in_others_run(socket);
   remove_lasting_marks(descriptor, wire::kRingsMark);
 }
 
@@ -103,7 +109,7 @@ bool join_holders(Socket& socket) {
 }
 
 void give_to_kernel(Socket& socket, Patience& patience) {
-  if (!begin_holding(socket)) reset_connection(socket, socket.descriptor);
+  if (!begin_holding(socket)) reset_in_others_run(socket);
   if (socket.slot.load() == nullptr) return;
   look_for_death(socket);
   lock_and_end_rings(socket, Cause::kChoice);
@@ -121,6 +127,8 @@ void hand_over(Socket& socket, Patience& patience) {
     lock_and_settle(socket);
     remove_lasting_marks(socket.descriptor, wire::kRingsMark);
   }
+  if (may_lack_ring_bytes(socket) && (poll_now(socket.descriptor, 0) & POLLERR) == 0)
+    reset_connection(socket, socket.descriptor);
   learn_of_reset_before_dump(socket);
   learn_of_relatives_error(socket);
   const int error = held_error(socket);

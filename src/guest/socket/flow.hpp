@@ -35,6 +35,9 @@ struct Flow {
   // The tick at which an epoll set that would hear of the socket's errors last asked the kernel, or null.
   Atomic<const uint64_t*> set_asked_at;
 
+  Atomic<uint64_t> echo;  // see echo.hpp
+  Atomic<uint64_t> room_shown;
+
   Rerouting rerouting;
   TcpLead reading_lead;
   TcpLead writing_lead;

@@ -102,16 +102,16 @@ bool Holders::has_claim_lasted(File& socket) const {
 // A relative or a taker sets its mark and then looks for this one.
 bool Holders::confirm_alone(File& socket) {
   const int descriptor = socket.descriptor;
-  set_lasting_mark(descriptor, wire::kRingsMark, 0, wire::kRingsMark.length);
+  set_lasting_mark(descriptor, wire::kSlotMarks, 0, wire::kSlotMarks.length);
   const Census found = census(descriptor);
   if (found != Census::kAlone && !(found == Census::kChangedHands && has_claim_lasted(socket))) {
-    remove_lasting_marks(descriptor, wire::kRingsMark);
+    remove_lasting_marks(descriptor, wire::kSlotMarks);
     return false;
   }
   if (struct stat inode{}; is_restored()) {
     if (sys(SYS_fstat, descriptor, &inode) != 0 || !wire::is_restored(inode)) {
       restored_cookie_ = ~uint64_t{0};  // no socket's, so it is beyond proof
-      remove_lasting_marks(descriptor, wire::kRingsMark);
+      remove_lasting_marks(descriptor, wire::kSlotMarks);
       return false;
     }
     cookie_ = restored_cookie_;

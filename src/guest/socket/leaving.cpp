@@ -67,8 +67,10 @@ void let_go_of_slot(Socket& socket) {
 // With both turns.
 void leave_slot(Socket& socket) {
   if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) take_reset_for_fin(socket);
-  // A process that has let go of its host has removed the mark, and this one would be a relative's.
-  if (!socket.holders.is_idle()) remove_lasting_marks(socket.descriptor, wire::kRingsMark);
+  // A process that has let go of its host has removed the marks, and these would be a relative's.
+  const bool is_emptied = pass_recalled(socket) && !has_unread(incoming_of(socket));
+  if (!socket.holders.is_idle())
+    remove_lasting_marks(socket.descriptor, is_emptied ? wire::kSlotMarks : wire::kRingsMark);
   give_up_end(socket);
   let_go_of_slot(socket);
 }
@@ -102,7 +104,7 @@ bool try_to_end_run(Socket& socket) {
 void show_progress_to_holders(Socket& socket) {
   if (socket.holders.has_relatives())
     remove_lasting_marks(socket.descriptor,
-                         has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kRingsMark);
+                         has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kSlotMarks);
 }
 
 void drain(Socket& socket) {

@@ -355,7 +355,7 @@ bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   socket.flow.writing_lead.note_restore(message.restore);
   if (!wants_slot(socket) || !socket.holders.confirm_alone(socket)) return false;
   if (!take_slot(socket, mapping, message.slot))
-    return remove_lasting_marks(socket.descriptor, wire::kRingsMark), false;
+    return remove_lasting_marks(socket.descriptor, wire::kSlotMarks), false;
   socket.offering.tcp_bytes = socket.offering.retry_at = socket.offering.refusals = 0;
   prospects_of(socket.offering.service).note_slot();
   ask_for_probe_if_quiet(socket, message.settled_ms);

@@ -10,6 +10,7 @@
 
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/changing_hands.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -30,6 +31,10 @@ using wire::Reason;
 
 bool is_option(const Call& call, int level, int name) {
   return static_cast<int>(call.arg[1]) == level && static_cast<int>(call.arg[2]) == name;
+}
+
+void mind_edge(Socket& socket, const Call& call) {
+  if (is_option(call, SOL_SOCKET, SO_RCVLOWAT)) expect_true_edge(socket);
 }
 
 void pin_for_option(Socket& socket) {
@@ -60,6 +65,7 @@ long make_then_pin(Socket& socket, const Call& call) {
 long pin_then_make(Socket& socket, const Call& call) {
   if (is_kernels_alone(socket)) return make_then_pin(socket, call);
   pin_for_option(socket);
+  mind_edge(socket, call);
   return make(call);
 }
 
@@ -210,6 +216,8 @@ long count_unread(Socket& socket, const Call& call) {
 }  // namespace
 
 long set_socket_option(Socket& socket, const Call& call) {
+  mind_edge(socket, call);
+  const OnExit minded([&] { mind_edge(socket, call); });
   const OptionKind kind = kind_of_option(call);
   if (kind != OptionKind::kHarmless) begin_use(socket);
   switch (kind) {
@@ -280,6 +288,7 @@ long shut_down(Socket& socket, const Call& call) {
   }
   const bool has_only_fin = socket.has(Fact::kPeerHasClosed) && !socket.has(Fact::kShutForWriting);
   if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
+  expect_true_edge(socket);
   const long result = make(call);
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);

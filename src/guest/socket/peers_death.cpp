@@ -1,9 +1,12 @@
 #include "guest/socket/peers_death.hpp"
 
+#include <sys/ioctl.h>
+
 #include "guest/link/notices.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/run.hpp"
 #include "guest/socket/tcp_state.hpp"
+#include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -12,6 +15,20 @@ namespace {
 bool has_peer_read_everything(const Socket& socket, channel::Slot& slot) {
   const channel::Ring& outgoing = socket.outgoing(slot);
   return !has_unread(outgoing) && socket.out.tcp.known && outgoing.tcp_taken.load() == socket.out.tcp.bytes;
+}
+
+uint32_t recalled_and_taken(const Socket& socket, const channel::Ring& incoming) {
+  return is_frozen(incoming) ? socket.in.tcp.bytes - incoming.tcp_taken.load() : 0;
+}
+
+// Another holder of the peer's socket has then outlived it, and the reset is that one's.
+bool has_had_others_bytes(const Socket& socket) {
+  tcp_info info{};
+  if (!socket.in.tcp.known || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info)) return false;
+  const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
+  const channel::Ring& incoming = socket.in.ring.ring();
+  if (!is_frozen(incoming)) return arrived != incoming.tcp_taken.load();
+  return socket.in.tcp.calls == 0 && arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
 }
 
 void end_rings_at_next_call(Socket& socket) {
@@ -37,7 +54,7 @@ bool has_peer_closed(Socket& socket) {
   const channel::End& peers = peers_end(socket);
   if (peers.run() == Run::kNone || peers.has_left() || peers.always_resets.load() != 0 ||
       !has_peer_read_everything(socket, *slot) || has_unanswered_probe(socket.descriptor) ||
-      !socket.mapping->has_peer_been_killed())
+      has_had_others_bytes(socket) || !socket.mapping->has_peer_been_killed())
     return false;
   socket.note(Fact::kPeerHasClosed);
   post_news(socket, SocketNews::kUnsettled);
@@ -103,6 +120,22 @@ bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   return slot != nullptr && has_unread(socket.outgoing(*slot)) && own_end(socket).run() != Run::kNone &&
          !has_peer_announced_end(socket) && !socket.mapping->may_be_parted() && !socket.has(Fact::kHasFailed);
+}
+
+bool may_lack_ring_bytes(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  const bool may_be_in_ring =
+      slot != nullptr
+          ? unread_in(socket.incoming(*slot)) > recalled_and_taken(socket, socket.incoming(*slot))
+          : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
+  return may_be_in_ring && tcp_state(socket.descriptor) == TcpState::kClosed &&
+         !fin_hides_errors(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
+}
+
+long error_for_skipped_bytes(Socket& socket) {
+  if (socket.has(Fact::kReadHasFailed) || !may_lack_ring_bytes(socket)) return 0;
+  socket.note(Fact::kReadHasFailed);
+  return -ECONNRESET;
 }
 
 void fail_if_bytes_are_stranded(Socket& socket) {

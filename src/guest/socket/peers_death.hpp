@@ -47,6 +47,12 @@ void look_for_death(Socket& socket);
 // getpeername for Fact::kPeerHasClosed.
 long get_closed_peers_name(const Call& call);
 
+// Whether the connection has been reset, and a ring may have bytes that the kernel's queue never got.
+bool may_lack_ring_bytes(const Socket& socket);
+// For a read to which the kernel has given 0, perhaps because another call has taken the reset. Returns
+// -ECONNRESET if that end would skip such bytes, and otherwise 0.
+long error_for_skipped_bytes(Socket& socket);
+
 // With process_lock and the slot, before another holder may read. Nobody will recall the bytes of a writer
 // that has died or failed, so that holder must get an error in their place. As a rule the kernel has one.
 void fail_if_bytes_are_stranded(Socket& socket);

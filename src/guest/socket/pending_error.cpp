@@ -170,6 +170,7 @@ long take_held_error(Socket& socket) {
   const int error = socket.error.load() != 0 ? socket.error.exchange(0) : 0;
   if (error == 0) return 0;
   socket.note(Fact::kHasFailed);
+  if (error != EPIPE) take_unread_reset(socket.descriptor);
   post_news(socket, SocketNews::kUnsettled);
   return is_first_to_tell(socket) ? -error : 0;
 }

@@ -2,6 +2,7 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/progress.hpp"
@@ -16,6 +17,7 @@ bool has_buffered(Socket& socket) {
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   const bool is_buffered = has_buffered(socket);
+  note_any_recall(socket);
   // A recall may have ended since the kernel was asked.
   uint32_t events = is_being_recalled(socket) ? poll_now(socket.descriptor, wanted) : from_kernel;
   // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The

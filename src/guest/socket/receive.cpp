@@ -7,6 +7,7 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -364,8 +365,7 @@ class Reception {
         result == -ECONNRESET ||
         ((result == 0 || result == kNothingAtHand) && transfer_.size > 0 && socket_.slot.load() != nullptr &&
          tcp_state(descriptor()) == TcpState::kClosed);
-    const bool has_passed_ring = transfer_.kernel_only && has_unread_in_ring(socket_);
-    return may_be_reset && !has_passed_ring && has_peer_closed(socket_);
+    return may_be_reset && !(transfer_.kernel_only && may_lack_ring_bytes(socket_)) && has_peer_closed(socket_);
   }
 
   bool thaws_ring() {
@@ -379,8 +379,9 @@ class Reception {
     const bool takes_error =
         socket_.error.load() != 0 && socket_.error.load() != EPIPE &&
         (ended || result == -ENOTCONN || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
-    const long held = takes_error ? take_held_error(socket_) : 0;
-    return held != 0 ? held : result;
+    if (const long held = takes_error ? take_held_error(socket_) : 0) result = held;
+    if (ended && result != 0) socket_.note(Fact::kReadHasFailed);
+    return ended && result == 0 ? error_for_skipped_bytes(socket_) : result;
   }
 
   Socket& socket_;
@@ -426,6 +427,7 @@ size_t unread_bytes(Socket& socket) {
   if (const InTurn turn(socket, socket.in.turn); has_unread_in_ring(socket) && socket.in.ring.collect())
     return socket.in.ring.unread();
   await_recalled_bytes(socket);
+  note_any_recall(socket);
   return queued_bytes(socket.descriptor, FIONREAD);
 }
 

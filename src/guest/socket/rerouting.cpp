@@ -166,9 +166,14 @@ bool prove_end_of_run(Socket& socket) {
 // Other holders add to the kernel's count too, but only after the seal. So this believes it only of a map.
 bool has_map_sent_in_run(const Socket& socket) {
   const TcpCount& tcp = socket.out.tcp;
-  if (!tcp.is_confirmed || tcp.calls != 0 || !is_in_map(socket.descriptor)) return false;
-  const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
-  return queue && sequence_sent(*queue) != socket.flow.rerouting.sent_origin + tcp.bytes;
+  tcp_info info{};
+  if (!tcp.is_confirmed || tcp.calls != 0 || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
+    return false;
+  const bool has_sent =
+      info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0 ||
+      static_cast<uint32_t>(info.tcpi_bytes_acked) != socket.flow.rerouting.sent_origin + tcp.bytes;
+  return has_sent && static_cast<TcpState>(info.tcpi_state) == TcpState::kEstablished &&
+         is_in_map(socket.descriptor);
 }
 
 void look_after_write(Socket& socket) {

@@ -49,6 +49,8 @@ void put_linger_back(int descriptor, const linger& programs) {
 // ENOTCONN.
 void reset_connection(Socket& socket, int descriptor) {
   const TcpState state = tcp_state(descriptor);
+  // The peer must not take this for a death, if the process then ends with its run open.
+  if (socket.slot.load() != nullptr) own_end(socket).always_resets.store(1);
   keep_own_name(socket, descriptor);
   if (state == TcpState::kClosed || connect_to_nothing(descriptor) == -EISCONN)
     socket.note(Fact::kCannotRedial);

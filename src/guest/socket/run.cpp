@@ -4,6 +4,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/buffer_size.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/resetting.hpp"
@@ -38,7 +39,8 @@ class WritersSocket : public wire::RecallingSocket<SystemCalls> {
   void reset() { reset_connection(socket_, descriptor_); }
 
   void restore_linger() {
-    if (!std::exchange(has_restored_linger_, true)) put_linger_back(descriptor_, socket_.options.on_close);
+    has_restored_linger_ = true;
+    put_linger_back(descriptor_, socket_.options.on_close);
   }
 
   // It has, if this party ended the run.
@@ -120,6 +122,10 @@ Recall recall_bytes(Socket& socket, WritersSocket& kernel, int descriptor) {
 }
 
 void learn_of_agents_recall(Socket& socket, const WritersSocket& kernel, int descriptor) {
+  // The agent does not know the program's time to linger. Another holder may have set its own since.
+  if (linger now{}; socket.options.on_close.l_linger != 0 &&
+                    get_option(descriptor, SOL_SOCKET, SO_LINGER, now) && now.l_onoff == 0 && now.l_linger == 0)
+    put_linger_back(descriptor, socket.options.on_close);
   const channel::End& own = own_end(socket);
   if (const std::optional<uint32_t> given = kernel.given()) {
     const uint64_t most = socket.out.ring_bytes - socket.flow.recalled_bytes;
@@ -135,7 +141,12 @@ void learn_of_agents_recall(Socket& socket, const WritersSocket& kernel, int des
 bool begin_run(Socket& socket, uint32_t given) {
   if (socket.out.has_run || !channel::begin_run(socket.out.ring.ring(), own_end(socket), given)) return false;
   socket.out.has_run = true;
-  return set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
+  // Once the agent has sealed the ring and found no run, or ended this one, another holder may write.
+  if (channel::Tail{socket.out.ring.ring().tail.load()}.sealed()) return false;
+  const bool is_set = set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
+  if (own_end(socket).run() == Run::kRunning) return is_set;
+  put_linger_back(socket.descriptor, socket.options.on_close);
+  return false;
 }
 
 Recall end_run(Socket& socket) {
@@ -152,7 +163,6 @@ Recall end_run(Socket& socket) {
   if (outcome == Recall::kBusy || outcome == Recall::kNoRoom) return outcome;
   if (!kernel.has_restored_linger()) learn_of_agents_recall(socket, kernel, descriptor);
   if (has_bytes && has_reader_died_on_bytes(socket, descriptor)) report_dead_reader(socket, descriptor);
-  kernel.restore_linger();
   socket.out.has_run = false;
   return Recall::kDone;
 }
@@ -164,6 +174,7 @@ void abandon_run(Socket& socket) {
 
 bool pass_recalled(Socket& socket) {
   if (!is_frozen(socket.in.ring.ring())) return true;
+  note_any_recall(socket);
   if (peers_end(socket).run() != Run::kNone) return false;
   socket.in.ring.skip_recalled();
   return true;

@@ -83,7 +83,11 @@ long as_reported(Socket& socket, long result) {
 
 long after_direct_error(const Call& call, long result) {
   Socket* socket = socket_at(call.arg[0]);
-  return socket != nullptr ? as_reported(*socket, result) : result;
+  if (socket == nullptr) return result;
+  const bool is_read = call.number == SYS_read || call.number == SYS_readv || call.number == SYS_recvfrom ||
+                       call.number == SYS_recvmsg;
+  if (is_read && result == -ECONNRESET) socket->note(Fact::kReadHasFailed);
+  return as_reported(*socket, result);
 }
 
 bool is_lent(const Socket& socket) {

@@ -10,6 +10,7 @@
 #include <sys/statfs.h>
 
 #include "guest/socket/changing_hands.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "guest/wait/watches.hpp"
@@ -132,6 +133,7 @@ class Control {
       socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
       set_.has_watched_connection |= !socket->is(State::kListening);
       has_news_ = choose_reporter(watch, *socket, may_hear);
+      if ((watch.events & EPOLLET) != 0) expect_true_edge(*socket);
     } else {
       make_guests(watch, true);  // as every watch on a set is
       has_news_ = catch_up(watch);

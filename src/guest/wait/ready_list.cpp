@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/progress.hpp"
 #include "guest/socket/warming.hpp"
 #include "guest/wait/watches.hpp"
@@ -148,11 +149,12 @@ void review_muting(Watch& watch, const Socket& socket) {
   // A recall may have ended since the kernel was asked.
   if (!watch.has_edge && !(is_level && (has_buffered(socket) || is_being_recalled(socket)))) return 0;
   const uint32_t heard = std::exchange(watch.heard, 0);
+  const uint64_t sign = sign_of_room(socket, watch);
   const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
                               ? amend_events(socket, heard, wanted)
                               : current_events(socket, wanted);
-  if ((events & POLLERR) != 0 && (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET &&
-      socket.slot.load() != nullptr)
+  if ((events & kWritable) != 0) socket.flow.room_shown.store_release(sign);
+  if ((events & POLLERR) != 0 && is_edge_triggered(watch) && socket.slot.load() != nullptr)
     watch.has_shown_reset |= (poll_now(socket.descriptor, 0) & POLLERR) == 0;
   return events;
 }
@@ -206,6 +208,17 @@ bool is_origin(Watch& watch, uint32_t events) {
 // The same, where a twin that has gone must not take the event.
 bool claims(Watch& watch, uint32_t events) {
   return is_origin(watch, events) || (watch.has_twin && !confirm_twin(watch) && is_origin(watch, events));
+}
+
+// The watch goes back to the kernel once it has heard that.
+[[gnu::noinline]] bool hears_echo(Watch& watch, Socket& socket, uint32_t events) {
+  note_any_recall(socket);
+  if (!socket.is(State::kRing) && !watch.has_heard_echo && socket.flow.echo.load() != 0) {
+    watch.has_heard_echo = true;
+    post_news(socket, SocketNews::kLeftSlot);
+  }
+  return (events & ~(kReadable | kWritable)) == 0 && watch.set->shared == nullptr &&
+         !has_missed_arrivals(watch, socket) && is_echo(socket, watch, (watch.events & kWritable) != 0);
 }
 
 // When the peer's FIN came at the latest, or 0. The kernel dates the last segment, to a tick of its clock.
@@ -331,8 +344,10 @@ uint64_t time_of_fin(const Socket& socket) {
     watch.kernel_events = 0;
     if (set.shared != nullptr) count_change(set);
   }
-  if (watch.target->kind == File::Kind::kSocket && (event.events & ~kWritable) != 0)
-    static_cast<Socket&>(*watch.target).kernel_news.set();
+  if (Socket* socket = socket_of(watch); socket != nullptr && (event.events & ~kWritable) != 0) {
+    socket->kernel_news.set();
+    if (is_edge_triggered(watch) && hears_echo(watch, *socket, event.events)) return Absorbed::kYes;
+  }
   // A one-shot is armed again only if it turns out to have nothing to report.
   if ((watch.events & EPOLLONESHOT) == 0) align_kernel(watch);
   watch.has_edge = true;

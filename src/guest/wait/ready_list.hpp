@@ -26,6 +26,12 @@ inline void append(Watch& watch, uint64_t ready_at) {
   if (last != nullptr && last->ready_at > ready_at) set.is_unsorted = true;
 }
 
+// Bytes raise an edge even if they are read before the next wait. The slot's mark would have told of them.
+inline bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
+  const uint32_t missed = channel::distance(watch.arrivals, ring_arrivals(socket));
+  return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
+}
+
 // For news that has no time of its own. It comes before whatever the next look at the doorbells finds.
 inline void list(Watch& watch) {
   watch.set->has_news.store_release(true);

@@ -50,7 +50,8 @@ struct alignas(128) Watch {
     kRemoved,  // by the program, though the kernel may not know that yet
   } shot;
   uint16_t heard;          // the mask that the kernel last gave, or 0 if that cannot be trusted
-  bool has_heard_end;      // of its socket's stream
+  bool has_heard_end : 1;  // of its socket's stream
+  bool has_heard_echo : 1;  // or any other event of the kernel's, since its socket's rings were sealed
   bool tells_once;         // its file tells of an event only to the first poll
   uint32_t kernel_events;  // as the kernel has them. 0 if it will report nothing
   int descriptor;
@@ -61,6 +62,10 @@ struct alignas(128) Watch {
 };
 
 static_assert(sizeof(Watch) == 128);
+
+inline bool is_edge_triggered(const Watch& watch) {
+  return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+}
 
 // A chained hash table that grows. In each chain the guest's watches come first.
 template <IndexLink Watch::*kLink, auto kKey>

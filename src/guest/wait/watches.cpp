@@ -2,6 +2,7 @@
 
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
 #include "guest/wait/ready_list.hpp"
@@ -24,10 +25,6 @@ Slab<Watch, 1 << 20> watches;
 // A registration outlives its descriptor, whose number may name another file by now.
 bool is_named(const Watch& watch) {
   return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
-}
-
-bool is_edge_triggered(const Watch& watch) {
-  return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
 }
 
 uint32_t events_for_kernel(const Watch& watch) {
@@ -91,12 +88,6 @@ void part_from_target(Watch& watch) {
   watch.set->by_data.remove(watch);
   if (std::exchange(watch.is_guests, false)) --watch.set->guests_watches;
   watch.target = nullptr;
-}
-
-// Bytes raise an edge even if they are read before the next wait. The slot's mark would have told of them.
-bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
-  const uint32_t missed = channel::distance(watch.arrivals, ring_arrivals(socket));
-  return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
 }
 
 // A one-shot that waited for a connect or for room may never be armed again.
@@ -201,11 +192,12 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool owes_edge = was_guests && watch.has_edge && is_edge_triggered(watch) &&
                          ((watch.events & EPOLLEXCLUSIVE) != 0 || !is_named(watch));
   // Only the ready list can put its peer's end before other sockets' later bytes.
-  const bool owes_end = was_guests &&
-                        (watch.has_heard_end ? watch.has_edge : time_of_peers_end(socket) != 0) &&
-                        watch.set->shared == nullptr && watch.set->has_process_bell;
-  make_guests(watch,
-              (hears || knows_more || hides_errors || owes_edge || owes_end) && watch.shot != Shot::kUnknown);
+  const bool may_stay = was_guests && watch.set->shared == nullptr && watch.set->has_process_bell;
+  const bool owes_end = may_stay && (watch.has_heard_end ? watch.has_edge : time_of_peers_end(socket) != 0);
+  if (socket.is(State::kRing)) watch.has_heard_echo = false;
+  const bool awaits_echo = may_stay && is_edge_triggered(watch) && !watch.has_heard_echo && may_echo(socket);
+  make_guests(watch, (hears || knows_more || hides_errors || owes_edge || owes_end || awaits_echo) &&
+                         watch.shot != Shot::kUnknown);
   note_hearing(watch, hears && (watch.events & EPOLLONESHOT) == 0 && watch.kernel_events != 0);
   if (!watch.is_guests) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;

@@ -180,9 +180,13 @@ CASE(Ending, OfAHalfClosedReaderFailsTheSecondWrite) {
   EXPECT_GIVES(send(server.client, "x", 1, MSG_NOSIGNAL), -EPIPE);
 }
 
-// The unread bytes make the write go in steps.
+// The fork makes the write go in steps. The option sends the server's bytes over TCP, where its death leaves
+// them to any holder.
 HEAVY_CASE(Ending, InALongWriteLeavesTheErrorToAChildForkedEarlier) {
-  const Server server([](int own) { must(write(own, "unread", 6), "write"); });
+  const Server server([](int own) {
+    must(write(own, "unread", 6), "write");
+    set_option(own, SO_LINGER, linger{});
+  });
   server.warm();
   const Pair gate = unix_pair();
   const pid_t child = in_child([&] {

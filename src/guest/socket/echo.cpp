@@ -1,0 +1,59 @@
+#include "guest/socket/echo.hpp"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include "guest/socket/tcp_state.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// Flow::echo has the kernel's count of bytes once the last recall has arrived, and these bits.
+constexpr uint64_t kMayEcho = 1;
+constexpr uint64_t kIsJudged = 2;
+
+constexpr uint64_t with_count(uint32_t count, uint32_t rest) {
+  return uint64_t{count} << 32 | rest;
+}
+
+uint32_t name_of(const Watch& watch) {
+  return static_cast<uint32_t>(reinterpret_cast<uintptr_t>(&watch));
+}
+
+}  // namespace
+
+// Of two threads that judge at once, the one that finds bytes missing has the last word.
+void judge_recall(Socket& socket, const channel::Ring& incoming) {
+  const uint32_t all = socket.flow.rerouting.taken_origin + incoming.tcp_taken.load() + unread_in(incoming);
+  const uint64_t judged = with_count(all, kIsJudged);
+  const uint64_t before = socket.flow.echo.load();
+  if ((before & ~kMayEcho) == judged) return;
+  tcp_info info{};
+  if (socket.watches != nullptr && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+      static_cast<uint32_t>(info.tcpi_bytes_received) == all) {
+    socket.flow.echo.replace(before, judged | kMayEcho);
+  } else {
+    socket.flow.echo.store(judged);
+  }
+}
+
+void expect_true_edge(Socket& socket) {
+  note_any_recall(socket);
+  socket.out.kernel_has_room.store_release(false);  // so that the next report of room leaves its sign
+  if (may_echo(socket)) socket.flow.echo.fetch_and(~kMayEcho);
+}
+
+uint64_t sign_of_room(const Socket& socket, const Watch& watch) {
+  const TcpCount& tcp = socket.out.tcp;
+  const uint32_t sent = socket.flow.rerouting.sent_origin + __atomic_load_n(&tcp.bytes, __ATOMIC_RELAXED);
+  return tcp.known ? with_count(sent, name_of(watch)) : 0;
+}
+
+bool is_echo(const Socket& socket, const Watch& watch, bool wants_room) {
+  if (!may_echo(socket) || socket.holders.may_be_shared()) return false;
+  const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
+  return queue && socket.flow.echo.load() == with_count(queue->info.tcpi_bytes_received, kIsJudged | kMayEcho) &&
+         (!wants_room || socket.flow.room_shown.load() == with_count(sequence_sent(*queue), name_of(watch)));
+}
+
+}  // namespace nearwire::guest
