@@ -23,8 +23,8 @@ Each test was ported to the promise that it guards. One was deleted only if its 
 | Two more in that file | Only renamed |
 | `test_rerouting.py`: the two that traced a hand-back as it left a map | Deleted. A recall connects nothing, so no hook puts the socket in a map |
 | `Port.AVmNamesOnlyItsOwnSessions`, `AVmAnswersOnlyForItsOwnSideOfASeal` | The first asks for a recall in place of a taking. The second is `OnlyItsOwnTicketEndsAVmsPartOfASeal`, since a seal has no other answer now |
-| `test_rerouting.py::test_a_hand_back_is_not_taken_for_a_new_connection` | Renamed, and **now expected to fail**. A map that takes the writer's socket after a ring write acts on the recalled bytes. One that adds bytes changes them, and with one that redirects the writer later gets a reset |
-| Its `test_a_program_that_no_hand_back_can_serve_in_a_map_gets_an_error` | The program now gets the bytes, and the test asks for them |
+| `test_rerouting.py::test_a_hand_back_is_not_taken_for_a_new_connection` | Renamed. Its writer is no longer put in the map, since [that now resets the connection](bugs/late_map_resets_unread_ring.md), which a test of its own checks |
+| Its `test_a_program_that_no_hand_back_can_serve_in_a_map_gets_an_error` | The program now gets the bytes if the map has no program for sends, and the test asks for them |
 | `test_changing_hands.py`: the tests with no agent | The writer now waits on its socket, since only it can recall then. That is weaker: if it makes no call, the bytes wait |
 | Its `test_a_hand_back_with_no_agent_fails_visibly_and_stalls_no_other_thread` | `test_a_wait_for_a_recall_stalls_no_other_thread`. The heir waits for the bytes in place of failing |
 | Its `test_a_program_under_nearwire_gets_the_socket_as_it_is` | The socket's times now never change |

@@ -6,10 +6,22 @@
 
 **Cause.** Disconnecting and refilling the kernel's socket wakes its watchers.
 
-**Fix.** None, and the bug is open. Release 0.2.0 tried to hide the edge, with 150 lines that still failed in a busy set. The kernel cannot
+**A first attempt.** Release 0.2.0 tried to hide the edge, with 150 lines that still failed in a busy set. The kernel cannot
 say whether bytes also came meanwhile, so dropping an edge risks a hang.
 
 **A second attempt.** We noted the kernel's count of received bytes at the hand-back, and dropped a watch's next edge if that count had not moved. The script passed.
 But a watch that also asks for `EPOLLOUT` still got the extra edge, and the true edge that lowering `SO_RCVLOWAT` raises was lost. A lost edge is a hang, so we did not keep it.
+
+**Fix.** With [the recall](../recall.md) every migration raised that edge, so we tried again (`src/guest/socket/echo.hpp`). A watch stays the guest's until the kernel has next spoken for it, and drops that edge only if nothing else could have raised it.
+
+| Another cause | How it is ruled out |
+|---|---|
+| New bytes | The kernel has counted just the recalled ones |
+| The program missed the bytes on their way | All had arrived when the guest first met the frozen ring |
+| Room | This watch has reported room, and the socket has sent nothing over TCP since |
+| `SO_RCVLOWAT`, `shutdown`, `epoll_ctl` | The guest sees those calls |
+| Another process | Neither the socket nor the set is shared |
+
+Where one of those cannot be shown, the extra edge stays, with a true mask.
 
 **Test.** `tests/bugs/hand_back/hand_back_raises_an_extra_edge.py`.

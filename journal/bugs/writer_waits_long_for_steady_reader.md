@@ -8,6 +8,7 @@
 
 **Fix.** See [showing progress](../showing-progress.md).
 
-**Open again.** Since [the recall](../recall.md) a reader lends no room. The send buffer grows with the ring's bursts, and stays large when the reader slows down.
+**With the recall.** [The recall](../recall.md) dropped that fix, and the longest waits rose to between 3.2 and 5 s. Early room and the reader's sign are back, in 60 lines of the 300. The waits are 0.4 to 0.8 s in seven runs.
+The reader lends no room, since no ring bytes lie before the kernel's queue any more.
 
 **Test.** `tests/bugs/sockets/writer_waits_long_for_steady_reader.py`.

@@ -43,7 +43,8 @@ void reset_in_others_run(Socket& socket) {
 // next.
 void take_over_from_dead_holder(Socket& socket) {
   const int descriptor = socket.descriptor;
-  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor)) reset_in_others_run(socket);
+  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor))
+    reset_in_others_run(socket);
   remove_lasting_marks(descriptor, wire::kRingsMark);
 }
 

@@ -52,7 +52,8 @@ uint64_t sign_of_room(const Socket& socket, const Watch& watch) {
 bool is_echo(const Socket& socket, const Watch& watch, bool wants_room) {
   if (!may_echo(socket) || socket.holders.may_be_shared()) return false;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
-  return queue && socket.flow.echo.load() == with_count(queue->info.tcpi_bytes_received, kIsJudged | kMayEcho) &&
+  return queue &&
+         socket.flow.echo.load() == with_count(queue->info.tcpi_bytes_received, kIsJudged | kMayEcho) &&
          (!wants_room || socket.flow.room_shown.load() == with_count(sequence_sent(*queue), name_of(watch)));
 }
 

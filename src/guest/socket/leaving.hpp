@@ -57,8 +57,8 @@ bool is_in_short_call(Socket& socket);
 void close_socket(Socket& socket);
 
 enum class Afterwards { kGoesOn, kCloses };
-// With the sending turn. Waits until the run is over, and resets the connection if that takes seconds. An agent
-// that is held up in its recall costs only time, and a socket that closes leaves the rest to it.
+// With the sending turn. Waits until the run is over, and resets the connection if that takes seconds. An
+// agent that is held up in its recall costs only time, and a socket that closes leaves the rest to it.
 void insist_on_end_of_run(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);
 // The same after a seal, with no lock or turn, though another thread may be stalled in its write.
 void end_run_beside_writers(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);

@@ -28,7 +28,8 @@ bool has_had_others_bytes(const Socket& socket) {
   const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
   const channel::Ring& incoming = socket.in.ring.ring();
   if (!is_frozen(incoming)) return arrived != incoming.tcp_taken.load();
-  return socket.in.tcp.calls == 0 && arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
+  return socket.in.tcp.calls == 0 &&
+         arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
 }
 
 void end_rings_at_next_call(Socket& socket) {
@@ -64,7 +65,8 @@ bool has_peer_closed(Socket& socket) {
 void take_reset_for_fin(Socket& socket) {
   int error = 0;
   const MayTakeError taking(socket);
-  if (!get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) || error == 0 || error == ECONNRESET) return;
+  if (!get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) || error == 0 || error == ECONNRESET)
+    return;
   if (error != EPIPE) socket.forget(Fact::kPeerHasClosed);
   hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
 }
@@ -125,9 +127,8 @@ bool has_bytes_at_stake(const Socket& socket) {
 bool may_lack_ring_bytes(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   const bool may_be_in_ring =
-      slot != nullptr
-          ? unread_in(socket.incoming(*slot)) > recalled_and_taken(socket, socket.incoming(*slot))
-          : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
+      slot != nullptr ? unread_in(socket.incoming(*slot)) > recalled_and_taken(socket, socket.incoming(*slot))
+                      : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
   return may_be_in_ring && tcp_state(socket.descriptor) == TcpState::kClosed &&
          !fin_hides_errors(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
 }

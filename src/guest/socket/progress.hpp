@@ -1,9 +1,9 @@
 // How a writer learns that a slow reader is reading. It may have a timeout that starts again with each write.
 //
 // The kernel calls a full socket writable only once a third of its send buffer is free, and after traffic on
-// rings that buffer may be far larger than TCP's would be. So a reader that is behind tells the writer to look,
-// and a socket whose last write was cut short counts as writable with much less room. That only adds events.
-// After a whole write, a program may rely on the third, and gets nothing early.
+// rings that buffer may be far larger than TCP's would be. So a reader that is behind tells the writer to
+// look, and a socket whose last write was cut short counts as writable with much less room. That only adds
+// events. After a whole write, a program may rely on the third, and gets nothing early.
 #pragma once
 
 #include "guest/socket/socket.hpp"

@@ -365,7 +365,8 @@ class Reception {
         result == -ECONNRESET ||
         ((result == 0 || result == kNothingAtHand) && transfer_.size > 0 && socket_.slot.load() != nullptr &&
          tcp_state(descriptor()) == TcpState::kClosed);
-    return may_be_reset && !(transfer_.kernel_only && may_lack_ring_bytes(socket_)) && has_peer_closed(socket_);
+    return may_be_reset && !(transfer_.kernel_only && may_lack_ring_bytes(socket_)) &&
+           has_peer_closed(socket_);
   }
 
   bool thaws_ring() {

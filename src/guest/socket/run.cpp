@@ -107,7 +107,7 @@ void await_last_read(Socket& socket) {
   }
 }
 
-Recall recall_bytes(Socket& socket, WritersSocket& kernel, int descriptor) {
+Recall recall_bytes(Socket& socket, WritersSocket& kernel) {
   socket.out.ring.publish_unknown();
   const TakingStep taking(socket);
   if (kernel.has_send_program()) await_last_read(socket);
@@ -124,7 +124,8 @@ Recall recall_bytes(Socket& socket, WritersSocket& kernel, int descriptor) {
 void learn_of_agents_recall(Socket& socket, const WritersSocket& kernel, int descriptor) {
   // The agent does not know the program's time to linger. Another holder may have set its own since.
   if (linger now{}; socket.options.on_close.l_linger != 0 &&
-                    get_option(descriptor, SOL_SOCKET, SO_LINGER, now) && now.l_onoff == 0 && now.l_linger == 0)
+                    get_option(descriptor, SOL_SOCKET, SO_LINGER, now) && now.l_onoff == 0 &&
+                    now.l_linger == 0)
     put_linger_back(descriptor, socket.options.on_close);
   const channel::End& own = own_end(socket);
   if (const std::optional<uint32_t> given = kernel.given()) {
@@ -158,7 +159,7 @@ Recall end_run(Socket& socket) {
   WritersSocket kernel(socket, descriptor);
   const Recall outcome =
       has_bytes && own_end(socket).run() != Run::kNone
-          ? recall_bytes(socket, kernel, descriptor)
+          ? recall_bytes(socket, kernel)
           : channel::recall(socket.mapping->view, ring, own_end(socket), Run::kWriterRecalls, kernel);
   if (outcome == Recall::kBusy || outcome == Recall::kNoRoom) return outcome;
   if (!kernel.has_restored_linger()) learn_of_agents_recall(socket, kernel, descriptor);

@@ -49,11 +49,11 @@ struct alignas(128) Watch {
     kUnknown,  // it was armed as the kernel's, and may have fired unseen
     kRemoved,  // by the program, though the kernel may not know that yet
   } shot;
-  uint16_t heard;          // the mask that the kernel last gave, or 0 if that cannot be trusted
-  bool has_heard_end : 1;  // of its socket's stream
+  uint16_t heard;           // the mask that the kernel last gave, or 0 if that cannot be trusted
+  bool has_heard_end : 1;   // of its socket's stream
   bool has_heard_echo : 1;  // or any other event of the kernel's, since its socket's rings were sealed
-  bool tells_once;         // its file tells of an event only to the first poll
-  uint32_t kernel_events;  // as the kernel has them. 0 if it will report nothing
+  bool tells_once;          // its file tells of an event only to the first poll
+  uint32_t kernel_events;   // as the kernel has them. 0 if it will report nothing
   int descriptor;
   uint32_t heard_in;  // the batch of the kernel's events that had it
   SlabPlace slab;

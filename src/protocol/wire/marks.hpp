@@ -45,8 +45,8 @@ inline constexpr MarkField kHandedOnMark = mark_field(4);
 // another holder may then write. The second goes once the kernel has all that it was sent.
 inline constexpr MarkField kRingsMark{mark_field(9).start, 2};
 inline constexpr MarkField kWritingRingMark{kRingsMark.start, 1};
-// Lasting, and set with those: a holder's ring may have bytes that the kernel lacks. Only a guest that has seen
-// otherwise removes it, so it outlasts their writer, the agent and that holder.
+// Lasting, and set with those: a holder's ring may have bytes that the kernel lacks. Only a guest that has
+// seen otherwise removes it, so it outlasts their writer, the agent and that holder.
 inline constexpr MarkField kRingBytesMark{kRingsMark.start + kRingsMark.length, 1};
 inline constexpr MarkField kSlotMarks{kRingsMark.start, kRingsMark.length + kRingBytesMark.length};
 // Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.

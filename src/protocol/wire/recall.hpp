@@ -40,8 +40,8 @@ class RecallingSocket {
     }
   }
 
-  // Whether a socket map's program gets the socket's sends. TCP's own `sendmsg` refuses a control message that
-  // is cut short, and such a program's does not look at it. With no bytes, neither does anything else.
+  // Whether a socket map's program gets the socket's sends. TCP's own `sendmsg` refuses a control message
+  // that is cut short, and such a program's does not look at it. With no bytes, neither does anything else.
   [[nodiscard]] bool has_send_program() {
     const auto receive = [this](msghdr* message, int flags) {
       return Kernel::call(SYS_recvmsg, descriptor_, message, flags);

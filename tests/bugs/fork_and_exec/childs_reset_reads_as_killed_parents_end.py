@@ -6,6 +6,8 @@ an error. It must not read the head and then a clean end. That is tried with the
 In `control` the parent lives.
 """
 
+import errno
+import json
 import os
 
 from rig.commands import nw
@@ -29,8 +31,6 @@ def read_all(c):
 
 
 def is_cut_short(freezes):
-
-
     client, server = End("vm0"), End("vm1")
     connect(client, server)
     os.mkfifo(order := os.path.abspath(f"order{freezes}"))

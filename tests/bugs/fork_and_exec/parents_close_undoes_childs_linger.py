@@ -6,6 +6,10 @@ and then the child does. The client must read a reset, and no clean end.
 In `control` the parent closes first.
 """
 
+import os
+import socket
+import struct
+
 from rig.pair import CONTROL, End, connect, run
 
 

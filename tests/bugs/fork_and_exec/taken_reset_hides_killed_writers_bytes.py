@@ -6,6 +6,9 @@ has then lost its reset. A forked child, or a splice, must still get the words o
 In `control` the client does neither.
 """
 
+import json
+import os
+
 from rig.commands import until
 from rig.pair import CONTROL, End, connect, need_ring_bytes, outcome, run
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Edge-triggered epoll reports unread bytes a second time when they are recalled from a ring to the kernel.
-# Harm: results
-# Rank: 11
-# Why: Bytes that enter the kernel's socket wake its watchers.
+# Status: fixed
 """An edge-triggered watch has reported bytes. An option then has them recalled, and they are reported again.
 
 Control: the option is not set.

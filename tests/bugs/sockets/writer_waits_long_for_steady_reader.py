@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After large answers on rings, a writer can wait 5 s for room beside a steady reader of 300 kB/s. A send timeout of 3 s then ends the download.
-# Harm: delay
-# Rank: 25
-# Why: The send buffer has grown to take a recall of the whole ring, and the kernel calls it writable only when a third is free.
+# Status: fixed
 """Writers give up after 3 s with no room, as nginx does with send_timeout. Their readers take a steady 300 kB/s, after quick
 answers on rings have grown the send buffers. Each writer waits in another way.
 
