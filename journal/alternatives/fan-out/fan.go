@@ -1,5 +1,6 @@
 // fan serve ADDRESS, or fan ask ADDRESS KIND PERIOD: the handlers of go-that-fans-out.md. KIND is tenths of
-// a millisecond of work, or 255 for a spin. The asker prints the median latency in microseconds.
+// a millisecond of work, 255 for a spin, 254 for a read deadline that is moved from an hour to 2 ms,
+// or 253 for a sleep of 1 ms in a system call. The asker prints the median latency and the p99, in microseconds.
 package main
 
 import (
@@ -24,6 +25,10 @@ func handle(kind byte) {
 		}
 		return
 	}
+	if kind == 253 {
+		syscall.Nanosleep(&syscall.Timespec{Nsec: 1_000_000}, nil)
+		return
+	}
 	var parts sync.WaitGroup
 	for part := 0; part < 8 && (kind > 0 || part == 0); part++ {
 		parts.Add(1)
@@ -45,8 +50,14 @@ func serve() {
 		peer, _ := listener.Accept()
 		go func() {
 			for kind := []byte{0}; ; peer.Write(kind) {
+				peer.SetReadDeadline(time.Now().Add(time.Hour))
 				if _, failed := peer.Read(kind); failed != nil {
 					os.Exit(0)
+				}
+				if kind[0] == 254 {
+					peer.SetReadDeadline(time.Now().Add(2 * time.Millisecond))
+					peer.Read(kind)
+					continue
 				}
 				handle(kind[0])
 			}
@@ -61,7 +72,7 @@ func ask(kind, period int) {
 		panic(failed)
 	}
 	var times []int
-	for count, began := 1, time.Now(); time.Since(began) < 3*time.Second; count++ {
+	for count, began := 1, time.Now(); time.Since(began) < time.Second; count++ {
 		request := []byte{0}
 		if count%period == 0 {
 			request[0] = byte(kind)
@@ -75,7 +86,7 @@ func ask(kind, period int) {
 		syscall.Nanosleep(&syscall.Timespec{Nsec: 600_000}, nil)
 	}
 	sort.Ints(times)
-	fmt.Printf("%7d", times[len(times)/2])
+	fmt.Printf("%7d %7d", times[len(times)/2], times[len(times)*99/100])
 }
 
 func main() {
