@@ -15,4 +15,8 @@ the first thread or socket.
 came out of order, against none on plain TCP. So it makes the fault a race, and it is not in the product. A whole cure would have the guest follow each signalfd and
 make its reads, which is a third kind of descriptor for this one case.
 
+**A second attempt.** The guest keeps a held `SIGCONT` itself, and has signal 33 bring it in. One changed condition in `carry` did that for real-time signals too, so the kernel's queue stayed as it was.
+The script passed, and none of 78,000 signals was out of order beside a sender. But the handler then ran under the thread's mask and not the `ppoll`'s, which is a new wrong result,
+and a thread with an alternate stack still showed the fault. It is not in the product. A carrier that came on the handler's own stack and under the wait's mask could replace the stand-ins altogether, and is what we would try next.
+
 **Test.** `tests/bugs/signals/N55_signalfd_sees_stand_in.sh` is expected to fail.

@@ -4,7 +4,8 @@
 """In a lightly loaded Go server, a deadline that is moved from an hour to 2 ms fires up to 250 ms late.
 
 No time is judged. The client counts the looks at which the deadline has passed, no answer has come, and every thread
-of the server sleeps. A thread that only waits for a core is not asleep.
+of the server sleeps. A thread that only waits for a core is not asleep. The other requests come singly at first,
+and then three at once, for which the runtime asks for several threads.
 
 Control: the connection has no deadline before the short one.
 """
@@ -52,9 +53,11 @@ func main() {
 """
 
 
-def exchange(peer):
-    peer.send(b"x")
-    need(peer.recv(1) == b"x", "the server did not echo")
+def exchange(*peers):
+    for peer in peers:
+        peer.send(b"x")
+    for peer in peers:
+        need(peer.recv(1) == b"x", "the server did not echo")
     time.sleep(0.001)
 
 
@@ -73,23 +76,23 @@ def sleeps(server):
     return all(path.read_text().rpartition(") ")[2][0] == "S" for path in Path(f"/proc/{server}/task").glob("*/stat"))
 
 
-def is_overslept(server, waiter, other):
+def is_overslept(server, waiter, others):
     for _ in range(30):
-        exchange(other)
+        exchange(*others)
     waiter.send(b"w")
     need(waiter.recv(1) == b"s", "the server set no deadline")
     time.sleep(0.002)
     looks = 0
     while not select.select([waiter], [], [], 0)[0]:
-        exchange(other)
+        exchange(*others)
         looks += sleeps(server)
     need(waiter.recv(1) == b"w", "the server did not answer")
     return looks > MOST_LOOKS
 
 
 def client(address, server):
-    waiter, other = connect_on_rings(address), connect_on_rings(address)
-    print(sum(is_overslept(server, waiter, other) for _ in range(WAITS)))
+    waiter, *others = [connect_on_rings(address) for _ in range(4)]
+    print(sum(is_overslept(server, waiter, busy) for busy in (others[:1], others) for _ in range(WAITS)))
 
 
 def case():
@@ -101,7 +104,7 @@ def case():
         need(hear(server, 60) == "up", "the server did not start")
         words = [sys.executable, SCRIPT, "client", lab("addr", "vm0"), server.pid]
         overslept = int(run(*in_vm("vm1"), *words, timeout=240).stdout)
-    print(f"the server slept through {overslept} of {WAITS} deadlines")
+    print(f"the server slept through {overslept} of {2 * WAITS} deadlines")
     return overslept >= 3  # A hypervisor that stops the core with the timer can make it look so once.
 
 
