@@ -7,6 +7,8 @@
 #include <asio/steady_timer.hpp>
 
 #include "agent/daemon/forgotten_vms.hpp"
+#include "agent/local/rousing.hpp"
+#include "agent/processes/residents.hpp"
 #include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -43,6 +45,18 @@ std::map<std::string, std::string> files_to_publish(const Invocation& invocation
 
 Respond responder(Server::Reply reply) {
   return [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
+}
+
+// Another release may refuse the departure of a VM that still maps a channel which it cannot read.
+void detach_all(asio::io_context& loop, const Registry& registry, const std::shared_ptr<Barrier>& end) {
+  constexpr std::chrono::milliseconds kPatience{250};
+  const auto listing = std::make_shared<const ProcessListing>();
+  for (const auto& [name, vm] : registry.members()) {
+    if (!vm->netns) continue;
+    Errands(loop).add([end, listing, netns = vm->netns->inode] {
+      detach_processes(Residents(netns, *listing).tasks(), Rousing::kUnnoticed, kPatience);
+    });
+  }
 }
 
 }  // namespace
@@ -115,7 +129,9 @@ void Host::repair() {
 void Host::close(bool has_successor, bool leaves_channels, std::function<void()> done) {
   const auto both = std::make_shared<Barrier>(loop_);
   both->then(std::move(done));
-  registry_.close_all(leaves_channels, [both] {});
+  registry_.close_all(leaves_channels, [=, this] {
+    if (has_successor && !leaves_channels) detach_all(loop_, registry_, both);
+  });
   // A successor goes on from the last readings.
   if (!has_successor) meter_.catch_up([both] {}, false);
 }

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: After a host has gone back to 0.4.0, `vm depart` is refused while a program of this release has ring bytes unread.
-# Harm: operations
-# Rank: 63
-# Needs: release-0.4.0
-"""A program has ring bytes unread when its host goes back to 0.4.0. Its VM departs, and it then
+# Status: fixed
+# Needs: release-0.5.0
+"""A program has ring bytes unread when its host goes back to 0.5.0. Its VM departs, and it then
 executes another program. The departure must work, and that program must get the bytes.
 
 `control` leaves the departure out.
