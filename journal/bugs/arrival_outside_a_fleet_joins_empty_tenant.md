@@ -1,9 +1,13 @@
-# Outside a fleet, an arrival with no tenant joins the empty one
+# Outside a fleet, an arrival with no tenant joined the empty one
 
 **Found by.** A model, as what is left of [an earlier bug](arrival_without_tenant_joins_default_tenant.md). Release 0.5.0 has it too.
 
-**Cause.** Only the fleet or a checkpoint tells the new host that the VM had a tenant.
+**Cause.** Only the fleet or a checkpoint told the new host that the VM had a tenant.
 
-**Not fixed.** We only reasoned. To keep every such arrival alone would take the rings from each VM that has no tenant and migrates by the manual. A mark in the incarnation would be wrong once `vm add` has changed the tenant.
+**Fix.** The one thing that the manual's commands carry from host to host is the incarnation. So the agent takes its numbers for runs that begin in a tenant from a range of their own,
+which starts at 2^52. An arrival with such a number and no known tenant shares with nobody. The number gives no tenant, and only raises the doubt.
+A bit at the low end would have put half of 0.5.0's running VMs in doubt, and a longer mark there would have made numbers collide in a large fleet.
+
+[Other numbers still say nothing](arrival_with_own_number_joins_empty_tenant.md).
 
 **Test.** `tests/bugs/isolation/arrival_outside_a_fleet_joins_empty_tenant.py`

@@ -9,4 +9,8 @@ read.
 forgotten. Every fixed interval has a shorter timeout. [The default](firewall_forgets_slow_heartbeat.md) covers a minute.
 [Probes after each change](../rings-obey-the-network.md) do not help, since such a firewall gives no event.
 
+**The attempt.** With a probe each second the script passes. Larkspur's 12,000 connections then cost the agent 0.23 to 0.24 cores, against 0.06 to 0.11, in two rounds at each of two loads on a busy machine.
+That is 11 to 14 µs a probe, and about a seventh of what the shop itself used. By calculation a host with 50,000 connections would pay over half a core.
+So the default stays, and `probe_seconds` is for those who have such a firewall.
+
 **Test.** `tests/bugs/networks/unseen_firewall_forgets_connection_on_rings.py` shows it, and is marked as open.

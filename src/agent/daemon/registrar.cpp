@@ -219,6 +219,8 @@ std::optional<std::string> Registrar::declared_tenant(const control::VmSpec& vm,
   const Vm* const departed = registry_.named(vm.name);
   if (departed != nullptr && departed->spec.incarnation == vm.incarnation) return departed->spec.tenant;
   const std::set<uint64_t> keys = registry_.tenants_of_run(vm);
+  if (keys.empty() && !tenant && vm.tenant.empty() && began_in_tenant(vm.incarnation))
+    return fleet::unknown_tenant(fleet::key_of_tenant(vm.tenant));
   if (keys.empty() || (tenant && keys.contains(fleet::key_of_tenant(*tenant)))) return tenant;
   if (keys.contains(fleet::key_of_tenant(vm.tenant))) return std::nullopt;
   return fleet::unknown_tenant(*keys.begin());

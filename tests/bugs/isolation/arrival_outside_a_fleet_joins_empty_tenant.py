@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: On a host that is in no fleet, a VM that had a tenant and gets `vm arrive` with no `--tenant` is in the empty tenant, and may share memory with the VMs there.
-# Harm: operations
-# Rank: 55
-# Why: That host cannot tell it from a VM that never had a tenant, which must keep its rings.
+# Status: fixed
+# Ringless: It checks how the agent files a VM, which needs no ring.
 """A VM of the tenant red migrates between two hosts that are in no fleet, and `vm arrive` has no --tenant.
 
 `control` gives it.
@@ -18,8 +15,13 @@ def case(rig):
     run = db.add(one, "--tenant", "red")
     one.ask("vm", "depart", "db")
     two.ask("vm", "arrive", "db", "--netns", db.netns, "--incarnation", run, *["--tenant", "red"] * CONTROL)
-    print("expected: any tenant but the empty one\ncame:    ", repr(tenant := two.vms()["db"]["tenant"]))
-    return tenant != ""
+    web = rig.vm("web", "10.77.0.12")
+    run = web.add(one)
+    one.ask("vm", "depart", "web")
+    two.ask("vm", "arrive", "web", "--netns", web.netns, "--incarnation", run)
+    tenants = {name: vm["tenant"] for name, vm in two.vms().items()}
+    print("expected: only web, which never had a tenant, is in the empty one\ncame:    ", tenants)
+    return tenants["db"] != "" and tenants["web"] == ""
 
 
 main(case)
