@@ -49,7 +49,7 @@ Respond responder(Server::Reply reply) {
 
 // Another release may refuse the departure of a VM that still maps a channel which it cannot read.
 void detach_all(asio::io_context& loop, const Registry& registry, const std::shared_ptr<Barrier>& end) {
-  constexpr std::chrono::milliseconds kPatience{250};
+  static constexpr std::chrono::milliseconds kPatience{250};
   const auto listing = std::make_shared<const ProcessListing>();
   for (const auto& [name, vm] : registry.members()) {
     if (!vm->netns) continue;
