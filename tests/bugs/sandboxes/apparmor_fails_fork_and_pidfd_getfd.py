@@ -4,13 +4,12 @@
 """On Debian 12, podman's AppArmor profile refuses locks on sockets. So pidfd_getfd of any connection fails
 with EBUSY, and with the agent stopped a fork on unread ring bytes fails with ENOMEM.
 
-Parent and child must get those bytes once between them. A taker must still be refused while they are unread.
+Parent and child must get those bytes once between them, and a taker must get those of another connection.
 Control: the same with --security-opt apparmor=unconfined.
 """
 
 import atexit
 import os
-import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -19,37 +18,48 @@ from rig.two_vms import CONTROL, NEARWIRE, PYTHON, line, sh, tell, verdict, with
 
 TAKE = """
 import ctypes, os, sys
+print("ready"); input()
 taken = ctypes.CDLL(None).syscall(438, os.pidfd_open(int(sys.argv[1])), int(sys.argv[2]), 0)
 print(os.read(taken, 99) if taken >= 0 else "refused")
 """
 SERVER = f"""
 import os, select, socket, subprocess, sys
-def take(peer):
-    select.select([peer], [], [])
-    subprocess.run([sys.executable, "-S", "-c", {TAKE!r}, str(os.getpid()), str(peer.fileno())])
+def echo(peer):
+    while peer.recv(1) == b"x": peer.send(b"x")
+    input()
+def take(peer, first):
+    taker = subprocess.Popen([sys.executable, "-Suc", {TAKE!r}, str(os.getpid()), str(peer.fileno())], stdin=-1, stdout=-1)
+    taker.stdout.readline(); first(peer)
+    print(taker.communicate(b"\\n")[0].decode().strip())
 listener = socket.create_server(("", 7000)); print("listening")
-take(listener.accept()[0])
-peers = [listener.accept()[0] for _ in range(2)]
-for peer in peers:
-    while (byte := peer.recv(1)) == b"x": peer.send(byte)
-print("holding"); input()
-{CONTROL} or take(peers[1])
-print("taken"); input()
+take(listener.accept()[0], lambda peer: select.select([peer], [], []))
+take(listener.accept()[0], echo)
+echo(peer := listener.accept()[0])
 try:
-    if os.fork() == 0: print(peers[0].recv(3)); os._exit(0)
-    os.wait(); print(peers[0].recv(99))
+    if os.fork() == 0: print(peer.recv(3)); os._exit(0)
+    os.wait(); print(peer.recv(99))
 except OSError as error:
     print(error, error, sep="\\n")
 """
+# It says whether each request went to a ring, and then waits for an answer.
 CLIENT = """
-import socket, time
+import select, socket, sys
+def segments(peer): return peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
+def is_on_rings(peer):
+    before = segments(peer); peer.send(b"x"); peer.recv(1)
+    return segments(peer) == before
 first = socket.create_connection(("10.88.0.10", 7000))
 first.send(b"hello"); first.recv(1)  # or a later handshake, on another core, may be accepted before it
-peers = [socket.create_connection(("10.88.0.10", 7000)) for _ in range(2)]
-for peer in peers:
-    for _ in range(300): peer.send(b"x"); peer.recv(1); time.sleep(0.005)
-    peer.send(b".request")
-time.sleep(999)
+for _ in range(2):
+    peer = socket.create_connection(("10.88.0.10", 7000))
+    while not is_on_rings(peer): select.select([], [], [], 0.005)
+    print("paired")
+    while not select.select([sys.stdin], [], [], 0.005)[0]: is_on_rings(peer)
+    input()
+    while not is_on_rings(peer): select.select([], [], [], 0.005)
+    before = segments(peer); peer.send(b".request")
+    print("ring" if segments(peer) == before else "tcp")
+    peer.recv(1)
 """
 
 
@@ -72,16 +82,19 @@ atexit.register(lambda: (sh("podman kill --all >/dev/null 2>&1", False), agent.k
 assert within(30, Path("/run/nearwire/agent/control.sock").exists)
 server = start(SERVER, "--ip=10.88.0.10")
 assert line(server, 120) == "listening"
-start(CLIENT)
+client = start(CLIENT)
 came = [line(server, 120)]
-assert line(server, 120) == "holding"
-assert (rows := sh(f"{NEARWIRE} ss")).count(" shm ") == 4, rows
+assert line(client, 120) == "paired"
+tell(client)
+came.append(line(client, 60))
 tell(server)
-came.append("refused" if CONTROL else line(server, 120))
-assert line(server, 120) == "taken"
-agent.send_signal(signal.SIGINT), agent.wait()
+came.append(line(server, 120))
+assert line(client, 120) == "paired"
+agent.kill(), agent.wait()
+tell(client)
+came.append(line(client, 60))
 tell(server)
 came += [line(server, 60), line(server, 60)]
-expected = ["b'hello'", "refused", "b'req'", "b'uest'"]
+expected = ["b'hello'", "ring", "b'request'", "ring", "b'req'", "b'uest'"]
 print(f"expected: {expected}\ncame:     {came}")
 verdict(came == expected)
