@@ -80,6 +80,7 @@ class StoppedCall {
   static bool is_step(pid_t thread, const user_regs_struct& call) {
     constexpr int kAbovePrograms = 100;             // and below the guest's descriptors
     if (call.orig_rax == SYS_accept4) return true;  // which is made on a private copy
+    if (call.orig_rax == SYS_recvmsg && (call.rdx & MSG_OOB) != 0) return false;  // a look for a socket map
     if (call.orig_rax != SYS_futex) return static_cast<int>(call.rdi) < kAbovePrograms;
     const auto kind = static_cast<int>(call.rsi);
     return call.r10 == 0 &&
