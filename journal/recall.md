@@ -36,11 +36,11 @@ The kernel drops it before it releases the process's sockets. A reader outside N
 - **Ending every run at a fork.** That costs calls for each socket at each fork, and the runs begin again at once.
 - **A child that goes on behind its killed parent's ring.** The first draft let it write unless a lasting mark said that a recall had begun. Reading the code against the model found four ways to a gap
   or a false end of file: a ring that the agent had frozen had no mark, the agent's send could follow the child's, a reader without the ring skipped it, and the child's own reset read as the parent's FIN.
-  The child now resets the connection if the parent's run was open. That is needless when the ring was empty. The cure is for the agent to keep a dead process's channel while its sockets live, and to recall on the asker's descriptor.
+  The child now waits while [the agent recalls from its descriptor](the-agents-recall.md#dead-processes), and resets the connection if no agent does.
 
 ## What it costs in behaviour
 
 - With the agent away, a socket's next holder gets the ring's bytes only at their writer's next call.
-- If the writer has been killed with bytes unread, a reader that then hands the socket on leaves a reset in their place.
-- An agent that is frozen in the middle of a recall stalls that writer, who resets the connection after 5 s.
+- If the writer has been killed with bytes unread, only [their reader's process](bugs/killed_writers_bytes_miss_next_holder.md) can give them to another holder.
+- An agent that is frozen in the middle of a recall stalls that writer until it runs again. So it does the child of a killed writer.
 - A `close` that goes round the library during a run resets the connection.

@@ -12,4 +12,7 @@ That needs two more descriptors and a new version of the messages, and only move
 
 **Test.** `tests/bugs/hand_back/agent_frozen_after_challenge_holds_socket_open.py`, an expected failure.
 
-**Since [the recall](../recall.md).** The challenge is gone. An agent that is frozen in the middle of a recall stalls the writer, who resets the connection after 5 s. The script shows that.
+**Since [the recall](../recall.md).** The challenge is gone. An agent that is frozen in the middle of a recall stalls the writer, since it may yet send the ring's bytes. The writer at first reset the connection after 5 s.
+It now waits for as long as the agent's lock is on the socket, and a close does not wait at all. The script shows that delay, and fails on any wrong answer.
+
+Nothing can fence the agent's send. With its list of pieces in the channel, the writer could empty that list. But the kernel may have copied it already, and a guest could then aim it at the agent's memory.

@@ -1,4 +1,4 @@
-# A killed writer's ring bytes do not reach the socket's next holder
+# A killed writer's ring bytes did not reach the socket's next holder
 
 **Found by.** [An older script](doubt_drops_dead_peers_bytes.md), when it first ran against [the recall](../recall.md).
 
@@ -6,6 +6,19 @@
 
 **Cause.** A recall sends on the writer's socket, which went with the writer. Only the process that has the ring can still read those bytes.
 
-**Fix.** None, and the bug is open. In 0.5.0 the hand-back put the bytes into the reader's kernel.
+**Fix.** We had believed that only repair mode can put bytes into a closed socket. But that connection is over, so the socket is free for another, and a reset leaves a socket's queue alone.
+Before the socket changes hands, the reader's guest has it dial a listener of its own, which sends the ring's bytes and resets it. It then is as it was, closed and with an error, but has the bytes.
+The guest takes that error if it stands for a FIN. A forked child that finds such a socket signals its parent to do this. It needs no agent and no privilege, and no living connection is touched.
 
-**Test.** `tests/bugs/fork_and_exec/killed_writers_bytes_miss_next_holder.py`.
+| Other option | Why not |
+|---|---|
+| The child or the next program maps the dead writer's channel | The pool has other connections' bytes, and a program outside Nearwire would still get none |
+| A pipe or a Unix socket in the descriptor's place | Each holder needs its own, and sees that it is no TCP socket. Release 0.5.0 had those, and several faults for them |
+| The socket connects to itself | It needs no descriptor, but can then only end with a FIN, which hides any error that should follow the bytes |
+| The agent refills it in repair mode | That is the hand-back again, and it needs an agent |
+
+The socket is closed afterwards, so `getpeername` fails as after any reset, and never names the listener. A holder outside Nearwire sees another port in `getsockname`.
+The holder still gets an error in place of the bytes if a firewall keeps a VM from dialling itself, or if they are more than an unprivileged receive buffer takes.
+It does too if [the process with the ring is killed](killed_readers_ring_misses_its_child.md).
+
+**Test.** `tests/bugs/fork_and_exec/killed_writers_bytes_miss_next_holder.py`, and `tests/chaos/test_second_errors.py`.

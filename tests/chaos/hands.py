@@ -257,6 +257,7 @@ class End:
                 self.link.sendall(b".")
                 if (heard := by_recv(self.link, 1)) != (b".", ""):
                     raise Over(heard[1] or "wrong bytes")
+            self.facts["read"] += HAS_HEIRS  # whose one message is recalled as a rule
             if rest:
                 time.sleep(rest)
 

@@ -6,6 +6,7 @@ import os
 import re
 import resource
 import signal
+import time
 from pathlib import Path
 from subprocess import PIPE
 
@@ -34,15 +35,6 @@ print("answered", flush=True)
 link.shutdown(socket.SHUT_WR)
 assert answers.read() == b""
 """
-
-
-class WasReset(AssertionError):
-    pass
-
-
-RUN_DIES_WITH_PARENT = pytest.mark.xfail(
-    reason="only a running agent can end a killed parent's empty run", strict=True, raises=WasReset
-)
 
 
 def await_ring_bytes(lab, count):
@@ -76,13 +68,13 @@ def child_takes_over(lab, first_call="read", order="stop"):
     server = lab.serve(SERVER, PORT, PYTHON, PEERS / "idle_child.py", PORT, first_call, stdin=PIPE)
     caller = lab.start(CLIENT, PYTHON, "-c", CALLER, lab.addr(SERVER), PORT, first_call, stdin=PIPE)
     fork_and_stop(lab, server, order)
-    server.caller = caller
+    server.caller, server.needs_agent = caller, False
     yield server
     wake_child(server)
     caller.stdin.close()
-    wait_until(lambda: re.search("answered|Error", caller.output()), "the caller's end", timeout=15)
-    if "ConnectionResetError" in caller.output():
-        raise WasReset
+    if server.needs_agent:
+        time.sleep(6)  # longer than the child would wait for an agent that runs
+        lab.cli("lab", "resume", "host0")
     caller.wait_for_output("answered", timeout=15)
     server.stdin.close()
     caller.finish()
@@ -98,10 +90,9 @@ def test_any_first_call_finds_the_unread_bytes(lab, first_call):
 
 @pytest.mark.parametrize("parent", ["wait", "close", "fork", "exit", "kill"])
 @pytest.mark.parametrize("fault", ["none", "frozen-agent", "migration"])
-def test_the_child_needs_neither_its_parent_nor_the_agent(lab, request, parent, fault):
-    if (parent, fault) == ("kill", "frozen-agent"):
-        request.applymarker(RUN_DIES_WITH_PARENT)
+def test_the_child_needs_either_its_parent_or_the_agent(lab, parent, fault):
     with child_takes_over(lab) as server:
+        server.needs_agent = (parent, fault) == ("kill", "frozen-agent")
         if fault == "frozen-agent":
             lab.cli("lab", "pause", "host0")
         if fault == "migration":
@@ -151,7 +142,7 @@ MOMENTS = {"frozen": [is_recall], "sent": [is_recall, is_linger]}
 
 
 @pytest.mark.parametrize("moment", MOMENTS)
-@pytest.mark.parametrize("agent", [pytest.param("frozen", marks=RUN_DIES_WITH_PARENT), "back"])
+@pytest.mark.parametrize("agent", ["frozen", "back"])
 def test_a_parent_is_killed_while_it_recalls_its_answer(lab, moment, agent):
     with child_takes_over(lab, order="stop with no answer") as server:
         leave_answer_unread(lab, server, server.caller)
@@ -161,6 +152,7 @@ def test_a_parent_is_killed_while_it_recalls_its_answer(lab, moment, agent):
             tracing.run_to_call(server.pid, is_wanted)
         server.kill()
         server.wait(10)
+        server.needs_agent = agent == "frozen"
         if agent == "back":
             lab.cli("lab", "resume", "host0")
             lab.migrate(SERVER, "host1")

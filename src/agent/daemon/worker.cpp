@@ -6,7 +6,6 @@
 #include <asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
-#include "agent/channels/crash_notice.hpp"
 #include "agent/channels/waking.hpp"
 #include "agent/daemon/closer.hpp"
 #include "agent/daemon/control_socket.hpp"
@@ -15,6 +14,7 @@
 #include "agent/daemon/server.hpp"
 #include "agent/daemon/succession.hpp"
 #include "agent/fleet/witness/witness.hpp"
+#include "agent/local/crashed_channels.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"

@@ -30,6 +30,18 @@ struct Kernel {
   }
 };
 
+bool change_mark(int socket, int command, short type, wire::MarkField field) {
+  struct flock lock {
+    type, SEEK_SET, field.start, field.length, 0
+  };
+  return fcntl(socket, command, &lock) == 0;
+}
+
+// For the socket's other holders.
+void mark_taken_error(int socket, int error) {
+  change_mark(socket, F_OFD_SETLK, F_RDLCK, {wire::kTakenMark.start + error, 1});
+}
+
 class BorrowedSocket : public wire::RecallingSocket<Kernel> {
  public:
   BorrowedSocket(int socket, channel::End& writer)
@@ -42,7 +54,11 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
 
   // The last step before the run is over, when the guest looks for an error.
   void restore_linger() const {
-    if (taken_error() != 0) writer_.taken_error.store(taken_error());
+    // A crash aborts its partners' sockets, which guests report as a reset.
+    if (const int error = taken_error() == ECONNABORTED ? ECONNRESET : taken_error(); error != 0) {
+      mark_taken_error(socket_, error);
+      writer_.taken_error.store(error);
+    }
     const linger off{};
     if (writer_.always_resets.load() == 0) setsockopt(socket_, SOL_SOCKET, SO_LINGER, &off, sizeof off);
   }
@@ -51,13 +67,6 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
   int socket_;
   channel::End& writer_;
 };
-
-bool change_mark(int socket, int command, short type, wire::MarkField field) {
-  struct flock lock {
-    type, SEEK_SET, field.start, field.length, 0
-  };
-  return fcntl(socket, command, &lock) == 0;
-}
 
 bool owes_bytes(const SlotEnd& writer) {
   const Run run = writer.shared().run();
@@ -76,8 +85,7 @@ bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed
   pollfd end{socket, POLLRDHUP, 0};
   if (poll(&end, 1, std::max(static_cast<int>(left.count()), 0)) <= 0) return false;
   if (writer.shared().has_left()) return true;
-  if ((end.revents & POLLHUP) == 0)
-    change_mark(socket, F_OFD_SETLK, F_RDLCK, {wire::kTakenMark.start + ECONNRESET, 1});
+  if ((end.revents & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
   change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);
   return true;
 }

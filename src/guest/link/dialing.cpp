@@ -71,6 +71,18 @@ bool tell_agent_without_session(const void* message, size_t size) {
   return result > 0;
 }
 
+// The agent hangs up once it has read the message.
+bool is_agent_slow_to_read(const void* message, size_t size) {
+  constexpr int kMilliseconds = 200;
+  const long agent = dial(wire::kAgentAddress, SOCK_NONBLOCK);
+  if (agent < 0) return agent == -EAGAIN;
+  sys(SYS_sendto, agent, message, size, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+  pollfd end{static_cast<int>(agent), 0, 0};
+  const long result = sys(SYS_poll, &end, 1, kMilliseconds);
+  sys(SYS_close, agent);
+  return result <= 0;
+}
+
 Identity identify(int socket) {
   const Identity identity = identify_by_credentials(socket);
   return identity == Identity::kNotYetKnown ? read_proof(socket) : identity;

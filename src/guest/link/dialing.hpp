@@ -17,6 +17,8 @@ enum class Identity { kAgent, kImpostor, kNotYetKnown };
 long dial_for_session(int flags);
 // For a message that anybody may read, and that has no answer. False if nobody listens.
 bool tell_agent_without_session(const void* message, size_t size);
+// The same, but true if somebody listens and has not read the message after a moment, as when it is frozen.
+bool is_agent_slow_to_read(const void* message, size_t size);
 // Never waits.
 Identity identify(int socket);
 bool is_roots(int socket);

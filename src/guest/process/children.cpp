@@ -13,6 +13,7 @@
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -130,6 +131,7 @@ void before_exit() {
       close_account_if_paid(socket);
       if (is_kernels_alone(socket)) continue;
       end_rings(socket);
+      if (socket.holders.may_be_shared()) refill_between_calls(socket);
       if (!has_unread_in_ring(socket)) stamp_end(socket);
     }
   }

@@ -15,6 +15,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/wait/epoll_set.hpp"
@@ -69,9 +70,11 @@ void act_on_seals() {
 
 void end_rings_that_relatives_await() {
   for (Socket& socket : sockets) {
-    if (socket.slot.load() != nullptr && socket.holders.has_relatives() &&
-        find_mark(socket.descriptor, wire::kHolderMark))
-      end_rings(socket);
+    if (socket.slot.load() == nullptr || !socket.holders.has_relatives() ||
+        !find_mark(socket.descriptor, wire::kHolderMark))
+      continue;
+    end_rings(socket);
+    refill_between_calls(socket);
   }
 }
 

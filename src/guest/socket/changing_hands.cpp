@@ -2,13 +2,16 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/link/dialing.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
+#include "guest/sys/signals.hpp"
 #include "protocol/wire/rousing.hpp"
 #include "protocol/wire/unread_reset.hpp"
 
@@ -39,13 +42,39 @@ void reset_in_others_run(Socket& socket) {
   reset_connection(socket, socket.descriptor);
 }
 
-// The holder that had the slot was killed. If its run was open, nobody can put its ring's bytes before the
-// next.
-void take_over_from_dead_holder(Socket& socket) {
+bool has_others_run(int descriptor) {
+  return find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor);
+}
+
+// Only time in which an agent could have acted counts. One that has been killed has a successor by then.
+void await_agents_search(int descriptor, const wire::RecallSocket& request) {
+  constexpr int kChances = 8;
+  const auto is_due = [=] {
+    return has_others_run(descriptor) && tcp_state(descriptor) != TcpState::kClosed;
+  };
+  for (int chances = 0; chances < kChances && is_due();) {
+    if (!is_agent_slow_to_read(&request, sizeof request) && !find_mark(descriptor, wire::kRecallMark))
+      ++chances;
+    for (Patience patience(kAgentsSearch / 2); is_due() && patience.nap();) {
+    }
+  }
+}
+
+// The holder that had the slot was killed. If its run is open, only the agent can put its ring's bytes before
+// the next.
+void take_over_from_dead_holder(Socket& socket, const wire::RecallSocket& request) {
   const int descriptor = socket.descriptor;
-  if (find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor))
-    reset_in_others_run(socket);
+  await_agents_search(descriptor, request);
+  if (has_others_run(descriptor)) reset_in_others_run(socket);
   remove_lasting_marks(descriptor, wire::kRingsMark);
+}
+
+// Whether a relative may have a failed connection's last bytes, and would give them up (refill.hpp). One that
+// has become another program would not, and could not bear the signal.
+bool may_await_refill(int descriptor) {
+  return find_mark(descriptor, wire::kRingBytesMark) && tcp_state(descriptor) == TcpState::kClosed &&
+         queued_bytes(descriptor, FIONREAD) == 0 && find_mark(descriptor, wire::kSettledHolderMark) &&
+         !find_mark(descriptor, wire::kHandedOnMark);
 }
 
 bool awaits_bytes(const Socket& socket) {
@@ -70,7 +99,9 @@ bool end_other_holders_rings(Socket& socket) {
   const int descriptor = socket.descriptor;
   const wire::RecallSocket request{.cookie = cookie_of(descriptor)};
   bool has_agent = true;
-  for (Patience patience(Patience::kForOwnRun); find_mark(descriptor, wire::kRingsMark);) {
+  for (Patience patience(Patience::kForOwnRun);;) {
+    const bool awaits_refill = may_await_refill(descriptor);  // first, since a refill sets the next mark
+    if (!awaits_refill && !find_mark(descriptor, wire::kRingsMark)) break;
     const bool may_write = !find_mark(descriptor, wire::kWritingRingMark);
     if (may_write && patience.spent() > Patience::kForPeersRun) {
       // What that holder's ring still has can no longer come, and it may have taken the socket's one error.
@@ -81,13 +112,15 @@ bool end_other_holders_rings(Socket& socket) {
     const auto holder = find_mark(descriptor, wire::kSettledHolderMark);
     if (patience.is_time_to_ask()) {
       has_agent = tell_agent_without_session(&request, sizeof request);
-      if (holder && !may_write && (!has_agent || patience.spent() > kAgentsStart))
+      if (holder && (awaits_refill || (!may_write && (!has_agent || patience.spent() > kAgentsStart))))
         rouse_holder(holder->process);
     }
     if (!holder && socket.holders.has_relatives() && !find_mark(descriptor, wire::kRecallMark) &&
         !is_holder_between_marks(descriptor) && (!has_agent || patience.spent() > kAgentsSearch))
-      return take_over_from_dead_holder(socket), true;
-    if (!patience.nap()) return false;
+      return take_over_from_dead_holder(socket, request), true;
+    if (patience.nap()) continue;
+    if (!find_mark(descriptor, wire::kRecallMark)) return false;
+    patience.renew();
   }
   return true;
 }
@@ -98,6 +131,9 @@ bool join_holders(Socket& socket) {
   const int descriptor = socket.descriptor;
   const bool is_marked = set_process_mark(descriptor, wire::kHolderMark);
   if (!end_other_holders_rings(socket)) return false;
+  // The next to join may take this process for the one with the ring.
+  if (find_mark(descriptor, wire::kRingBytesMark) && !listen_for_rousing())
+    set_lasting_mark(descriptor, wire::kHandedOnMark);
   set_process_mark(descriptor, wire::kSettledHolderMark);
   if (in_vfork_child(front::this_thread())) return true;  // whose marks are not its parent's
   learn_of_relatives_error(socket);
@@ -124,6 +160,7 @@ void hand_over(Socket& socket, Patience& patience) {
   give_to_kernel(socket, patience);
   if (socket.slot.load() != nullptr) {
     look_for_death(socket);
+    if (const Locked locked(process_lock); socket.slot.load() != nullptr) refill_between_calls(socket);
     if (const Locked locked(process_lock); socket.slot.load() != nullptr) fail_if_bytes_are_stranded(socket);
     lock_and_settle(socket);
     remove_lasting_marks(socket.descriptor, wire::kRingsMark);
@@ -136,8 +173,9 @@ void hand_over(Socket& socket, Patience& patience) {
   if (error == 0 || error == EPIPE || leave_error_in_kernel(socket, error)) return;
   // A reset would drop the peer's last bytes. With its FIN behind them, a holder outside Nearwire reads what
   // it would have if the peer had died a moment sooner.
-  if (queued_bytes(socket.descriptor, FIONREAD) == 0 || socket.has(Fact::kWasReset))
-    return reset_connection(socket, socket.descriptor);
+  const bool is_empty = queued_bytes(socket.descriptor, FIONREAD) == 0;
+  if (is_empty && renew_reset(socket)) return;
+  if (is_empty || socket.has(Fact::kWasReset)) return reset_connection(socket, socket.descriptor);
   set_option(socket.descriptor, SOL_SOCKET, wire::kUnreadResetOption, 1);
   set_lasting_mark(socket.descriptor, wire::kInheritedMark);
 }

@@ -5,6 +5,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/sys/marks.hpp"
@@ -250,6 +251,7 @@ void close_socket(Socket& socket) {
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);
       if (const uint32_t events = poll_now(socket.descriptor, 0)) events_after_death(socket, events);
+      refill(socket);
       fail_if_bytes_are_stranded(socket);
     } else if (has_unread_in_ring(socket)) {
       set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);

@@ -11,17 +11,6 @@ namespace {
 
 using NameWords = std::array<uint32_t, wire::kNameWords>;
 
-void keep_own_name(Socket& socket, int descriptor) {
-  socklen_t size = sizeof socket.own_name;
-  if (socket.has(Fact::kKeepsOwnName) || sys(SYS_getsockname, descriptor, &socket.own_name, &size) != 0)
-    return;
-  socket.note(Fact::kKeepsOwnName);
-  remove_name_marks(descriptor);
-  const auto words = std::bit_cast<NameWords>(socket.own_name);
-  for (int index = 0; index < wire::kNameWords; ++index)
-    set_lasting_mark(descriptor, wire::name_mark(index), words[index]);
-}
-
 // Whether the kernel records ECONNRESET when it disconnects a socket in that state.
 bool is_reset_by_disconnect(TcpState state) {
   return state == TcpState::kEstablished || state == TcpState::kFinWait1 || state == TcpState::kFinWait2 ||
@@ -75,6 +64,17 @@ void spoil(int descriptor) {
   if (spoilt < 0 || spoilt == descriptor) return;
   sys(SYS_dup3, spoilt, descriptor, flags);
   sys(SYS_close, spoilt);
+}
+
+void keep_own_name(Socket& socket, int descriptor) {
+  socklen_t size = sizeof socket.own_name;
+  if (socket.has(Fact::kKeepsOwnName) || sys(SYS_getsockname, descriptor, &socket.own_name, &size) != 0)
+    return;
+  socket.note(Fact::kKeepsOwnName);
+  remove_name_marks(descriptor);
+  const auto words = std::bit_cast<NameWords>(socket.own_name);
+  for (int index = 0; index < wire::kNameWords; ++index)
+    set_lasting_mark(descriptor, wire::name_mark(index), words[index]);
 }
 
 // The fact is read last, since another thread may be making the reset.

@@ -30,6 +30,8 @@ void reset_connection(Socket& socket, int descriptor);
 // lose nothing.
 void spoil(int descriptor);
 
+// Before the guest disconnects the socket, for the next two.
+void keep_own_name(Socket& socket, int descriptor);
 // getsockname. The guest can reset a connection only by disconnecting it, which clears an address that the
 // program did not bind. A reset from the peer does not, so the guest answers from then on. With no lock held.
 long get_own_name(Socket& socket, const Call& call);

@@ -1,32 +1,56 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If a writer is killed with bytes unread in its ring, a program that then inherits the reader's socket gets an error in their place.
-# Harm: reset
-# Rank: 36
-# Why: The writer's socket has gone, so nobody can send the bytes over TCP.
-"""A server sends its last words and is killed. Its client then starts `cat` with the connection as standard input.
-On TCP that reads the words and the end of file. In `control` the server closes the connection first.
+# Status: fixed
+"""A server sends its last words and is killed, with or without bytes of its own unread. Its client's socket then
+goes to another reader, in each of several ways. As on TCP, that must read the words, and then an end of file or a reset.
+In `control` the server closes the connection first.
 """
+
+import itertools
 
 from rig.commands import until
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
-from rig.verdict import need
 
-CAT = "done = subprocess.run('cat', stdin=c, capture_output=True, text=True)\n[done.stdout, done.returncode]"
+READ = """
+def read(c):
+    got = b''
+    try:
+        while more := c.recv(1 << 20): got += more
+    except ConnectionResetError:
+        return [got == words, 'ECONNRESET']
+    return [got == words, 'EOF']
+def cat(**options):
+    done = subprocess.run('/bin/cat', stdin=c, capture_output=True, **options)
+    return [done.stdout == words, 'ECONNRESET' if done.returncode else 'EOF']
+def child(meanwhile):
+    source, sink = os.pipe()
+    os.fork() or (os.write(sink, json.dumps(read(c)).encode()), os._exit(0))
+    meanwhile()
+    return json.loads(os.read(source, 99))
+def passed():
+    one, other = socket.socketpair()
+    socket.send_fds(one, [b'x'], [c.fileno()])
+    return read(socket.socket(fileno=socket.recv_fds(other, 1, 1)[1][0]))
+0"""
+WAYS = "cat()", "cat(env={})", "child(c.close)", "child(os.wait)", "passed()"
 
 
-def main():
+def is_right(way, size, end):
     client, server = End("vm0"), End("vm1")
     connect(client, server)
-    server("c.send(b'last words')")
-    need_ring_bytes(client)
+    client(READ)
+    for each in (client, server):
+        each(f"words = bytes(number % 251 for number in range({size}))\n0")
+    if end == "ECONNRESET":
+        client("c.send(b'unread')")
+    server("c.sendall(words)")
+    size > 10 or need_ring_bytes(client)
     CONTROL and server("c.close()")
     server.kill()
     until(lambda: " 01 " not in open(f"/proc/{client.p.pid}/net/tcp").read(), 20, "the connection's end")
-    words, status = client(CAT)
-    print(f"cat read {words!r}, and then {'an error' if status else 'a clean end of file'}")
-    need(words == "last words" or status != 0, "it missed the bytes in silence, which is a worse bug than this one")
-    return status != 0
+    is_whole, came = client(way)
+    print(f"{way} read {'all' if is_whole else 'NOT all'} of {size} bytes, and then {came}, where {end} is right")
+    client.kill()
+    return is_whole and came == end
 
 
-run(main)
+run(lambda: not all([is_right(*case) for case in itertools.product(WAYS, (10, 40_000), ("EOF", "ECONNRESET"))]))

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: If the agent and its supervisor are frozen in the middle of a recall, that writer's next write stalls for 5 s, and the connection is then reset.
-# Harm: reset
+# Fault: If the agent and its supervisor are frozen in the middle of a recall, that writer's next write waits until they run again.
+# Harm: delay
 # Rank: 63
 # Why: The frozen agent may yet send the ring's bytes, so no later byte may be sent.
 """A server with an unread request sets an option that has it recalled. strace holds the agent's send up, and the agent is
-frozen meanwhile. The client then writes more and closes. The control freezes the agent beforehand.
+frozen meanwhile. The client then writes more and closes. However long that waits, every byte must come, and then a clean end.
+The control freezes the agent beforehand.
 """
 
 from rig.lab import lab
@@ -25,16 +26,16 @@ def main():
     server.tell("c.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2)")
     CONTROL or (recall.await_send(), lab("pause", "host0"))
     server.hear()
-    written = client("c.send(b', and more')")
-    client("c.close()")
-    came = server(READ)
-    end = came if came == "ECONNRESET" else server("c.recv(1)")
+    client.tell("c.send(b', and more')")
+    has_waited = client.is_silent(7)
     recall and recall.end()
     lab("resume", "host0")
-    print(f"the write gave {written}, and the reads {came!r} and {end}")
-    is_right = (written, came, end) == (10, "request, and more", "EOF")
-    need(is_right or (came in ("request", "ECONNRESET") and end == "ECONNRESET"), "that is a worse bug than this one")
-    return not is_right
+    written = client.hear()
+    client("c.close()")
+    came, end = server(READ), server("c.recv(1)")
+    print(f"the write {'waited, and ' * has_waited}gave {written}, and the reads {came!r} and {end}")
+    need((written, came, end) == (10, "request, and more", "EOF"), "that is a worse bug than this one")
+    return has_waited
 
 
 run(main)

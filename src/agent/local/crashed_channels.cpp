@@ -1,4 +1,4 @@
-#include "agent/channels/crash_notice.hpp"
+#include "agent/local/crashed_channels.hpp"
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/processes/process.hpp"
