@@ -6,7 +6,7 @@
 
 **Cause.** A departure freed nothing of a channel's pool, to save time, and a reader keeps the channel until it has read.
 
-**Fix.** It frees the empty blocks of each channel that has unread bytes. One byte now keeps 36 KiB, which [the budget still
-forgets](new_worker_forgets_ended_channels.md).
+**Fix.** It frees the empty blocks of each channel that has unread bytes. One byte now keeps 36 KiB, which [the budget
+counts](new_worker_forgets_ended_channels.md).
 
 **Test.** `tests/bugs/memory/departures_leave_empty_pools.py`

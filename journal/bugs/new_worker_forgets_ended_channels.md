@@ -1,21 +1,18 @@
-# A new worker or a departure forgets the memory of ended channels
-
-This bug is open.
+# A new worker, a departure or a drain forgot the memory of ended channels
 
 **Found by.** A model, as what was left of [the first fix](ended_channels_escape_the_budget.md).
 
-**How it shows.** A writer has exited or departed, and its reader is slow. The channel's pages stay, but after a change of worker or a departure
-the budget no longer counts them. So does a drain. A departure or a drain first frees the blocks that
-hold no bytes, but what is left adds up for as long as the readers do not read. The pages go when the reader has read them and the writer has made a call or ended, and no byte is at risk.
+**How it showed.** A writer had exited or departed, and its reader was slow. The channel's pages stayed, but the budget no longer counted them. No byte was at risk.
 
-**Cause.** The agent learns that a reader has left from the channel's own memory. A new worker maps only the channels that it adopts, and the
-agent may map nothing of a departed VM.
+**Cause.** The agent kept a sealed channel only for the survivor of a session's end. It also held to a rule that it maps nothing of a departed VM.
 
-**Why it stays.** The agent could keep the claim, and look each second whether the reader still maps the memfd. But a reader that makes no call
-keeps its mapping, so each migration would hold budget for an unknown time, and send other connections to TCP. That was not built.
+**Fix.** Each seal now keeps the channel for every process that stays and is in a slot with unread bytes, and a new worker takes such channels over. The agent frees their empty blocks as each process leaves.
+The rule was needless for a namespace: the departed VM gets a copy, and the agent maps only what the process that stays maps too. It still holds for a VM under QEMU, whose memory is unplugged.
+A channel that is sealed because the operator has lowered the budget is not kept.
 
-A later try used inotify, which reports the end of a memfd with no mapping and no polling. It worked, and showed that the writer matters too. After a departure on 20,000 unread
-bytes, the reader read them and unmapped the channel. Its 28 KiB were still there 10 s later, and went at the idle writer's next call. So a claim that lasts as long as
-the pages would be held by idle programs, and the agent could not free it as it frees other pools. Keeping the mapping is possible after a drain or for a dead writer, but leaves out departures, which are the common case.
+| Rejected | Why |
+|---|---|
+| An inotify watch on the memfd, which was built | It worked, but an idle writer kept 28 KiB for 10 s after its reader had left, and the agent could not free those without a mapping |
+| To free all pages once the recall is over, by reasoning | A reader that lost its core while it followed a chain of records would find zeros, and reset the connection |
 
-**Test.** `tests/bugs/memory/new_worker_forgets_ended_channels.py`, which is expected to fail.
+**Test.** `tests/bugs/memory/new_worker_forgets_ended_channels.py`

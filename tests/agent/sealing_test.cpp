@@ -90,8 +90,10 @@ TEST_F(EndedChannel, GoesWithItsReadersSession) {
   EXPECT_TRUE(eventually([&] { return granted() == 0; }));
 }
 
-TEST_F(EndedChannel, GoesWhenItsWritersVmDeparts) {
+TEST_F(EndedChannel, GoesWithItsReadersVmAndNotItsWriters) {
   host.agent.depart("vm1");
+  EXPECT_GT(granted(), 0);
+  host.agent.depart("vm0");
   EXPECT_EQ(granted(), 0);
 }
 

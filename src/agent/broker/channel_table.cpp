@@ -69,7 +69,7 @@ ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory
       memory_(std::move(memory)),
       unplaced_(std::move(unplaced)),
       ticking_(loop, channels_),
-      probing_(commons_, channels_, probe_interval, [this](HeldChannel& blocked) { drop(blocked); }),
+      probing_(commons_, channels_, probe_interval, [this](HeldChannel& blocked) { end(blocked); }),
       // A guest may still hold channels of an earlier agent, or of another host's.
       next_id_(uint64_t{std::random_device()()} << 31),
       timer_(loop, Clock::time_point::max()) {}
@@ -338,27 +338,43 @@ std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason ref
   return dropped;
 }
 
-void ChannelTable::seal_all_of(const Party& party) {
-  ended_.erase(&party);
-  while (by_party_.contains(&party)) {
-    std::unique_ptr<HeldChannel> channel = drop(**by_party_.at(&party).channels.begin());
-    const int reader = channel->ends()[0].party == &party ? 1 : 0;
-    if (party.vm.is_away() || channel->vm(reader).is_away() || !channel->has_stake(reader)) continue;
-    const Party* const key = channel->ends()[reader].party;
-    ended_.emplace(key, Ended{std::move(channel), reader, &party.vm});
+void ChannelTable::end(HeldChannel& open, const Party* gone) {
+  const std::shared_ptr<HeldChannel> channel = drop(open);
+  const bool has_lost_party = gone != nullptr && !gone->vm.is_away();
+  if (!has_lost_party && !channel->has_unread(0) && !channel->has_unread(1)) return;
+  for (const int side : {0, 1}) {
+    const Party* const party = channel->ends()[side].party;
+    if (party == gone || party->vm.is_away() || !channel->has_stake(side)) continue;
+    ended_.emplace(party, Ended{channel, side, &channel->vm(1 - side)});
     tick_within(kTick);
   }
 }
 
+// A guest can forge such a channel, and so spend its own VM's share.
+void ChannelTable::adopt_sealed(Party& party, to_broker::FoundSealed found) {
+  if (party.vm.founding_memory->room() == 0 || party.vm.growth_memory->room() == 0) return;
+  const HeldChannel::Ends ends{{{&party, 0}, {&party, 0}}};
+  const auto channel = std::make_shared<HeldChannel>(commons_, found.channel, ends, std::move(found.file),
+                                                     HeldChannel::Funding{0, Between().share});
+  channel->adopt_sealed();
+  ended_.emplace(&party, Ended{channel, found.side, nullptr});
+  tick_within(kTick);
+}
+
+void ChannelTable::seal_all_of(const Party& party) {
+  ended_.erase(&party);
+  while (by_party_.contains(&party)) end(**by_party_.at(&party).channels.begin(), &party);
+}
+
 void ChannelTable::note_departure(const Vm& vm) {
-  std::erase_if(ended_, [&vm](const auto& entry) { return entry.second.writers_vm == &vm; });
+  std::erase_if(ended_, [&vm](const auto& entry) { return entry.second.others_vm == &vm; });
 }
 
 void ChannelTable::free_ended() {
   std::erase_if(ended_, [](const auto& entry) {
-    const auto& [channel, reader, writers_vm] = entry.second;
-    if (!channel->is_left_by(reader)) return false;
-    channel->pool().release();
+    const Ended& ended = entry.second;
+    if (ended.channel->has_stake(ended.side)) return false;
+    ended.channel->pool().release();
     return true;
   });
 }
@@ -370,16 +386,15 @@ std::vector<const HeldChannel*> ChannelTable::of(const Party& party) const {
 }
 
 std::vector<const HeldChannel*> ChannelTable::ended() const {
-  std::vector<const HeldChannel*> channels;
-  channels.reserve(ended_.size());
-  for (const auto& [reader, ended] : ended_) channels.push_back(ended.channel.get());
-  return channels;
+  std::set<const HeldChannel*> channels;
+  for (const auto& [party, ended] : ended_) channels.insert(ended.channel.get());
+  return {channels.begin(), channels.end()};
 }
 
 void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed) {
   for (auto next = channels_.begin(); next != channels_.end();) {
     HeldChannel& channel = *(next++)->second;
-    if (doomed(channel)) drop(channel);
+    if (doomed(channel)) end(channel);
   }
 }
 

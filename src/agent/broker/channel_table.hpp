@@ -47,12 +47,13 @@ class ChannelTable {
 
   // Takes over a channel that an earlier agent made for those two processes, which are by side.
   void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, std::array<Party*, 2> parties);
+  // Takes over a sealed one, which that side still has.
+  void adopt_sealed(Party& party, to_broker::FoundSealed found);
   // The party's process has called, and still has the channels that were adopted for it.
   void resume(Party& party);
 
-  // A channel in which the other process has a stake stays in the budget until that has left it.
   void seal_all_of(const Party& party);
-  // Unmaps the channels that the VM's ended parties have left. The agent may map nothing of a departed VM.
+  // For a VM with its own kernel, which takes its memory along.
   void note_departure(const Vm& vm);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
 
@@ -61,7 +62,7 @@ class ChannelTable {
 
   [[nodiscard]] const Channels& all() const { return channels_; }
   [[nodiscard]] std::vector<const HeldChannel*> of(const Party& party) const;
-  // Those that are sealed, and kept for their readers.
+  // Those that are sealed, and kept for the sake of their bytes.
   [[nodiscard]] std::vector<const HeldChannel*> ended() const;
   [[nodiscard]] const LeaseSigner& signer() const { return commons_.signer; }
 
@@ -82,11 +83,12 @@ class ChannelTable {
     std::shared_ptr<Share> share = std::make_shared<Share>(std::make_shared<Quota>(0));
     size_t channels = 0;
   };
-  // A sealed channel in which one side has a stake. The other's party and VM may be gone.
+  // A sealed channel that stays in the budget while that side has a stake in it. The other's party and VM may
+  // be gone.
   struct Ended {
-    std::unique_ptr<HeldChannel> channel;
-    int reader;
-    const Vm* writers_vm;  // only to compare
+    std::shared_ptr<HeldChannel> channel;
+    int side;
+    const Vm* others_vm;  // only to compare
   };
 
   // Null unless the party is that side of the channel.
@@ -97,6 +99,8 @@ class ChannelTable {
                      int founder);
   // Pairs that were waiting are refused if there is a `refusal`, and otherwise offered again.
   std::unique_ptr<HeldChannel> drop(HeldChannel& channel, wire::Reason refusal = wire::Reason::kNone);
+  // The same, but it is kept for each party that stays and has a stake in it.
+  void end(HeldChannel& open, const Party* gone = nullptr);
   void free_ended();
 
   [[nodiscard]] bool may_have_another(const Party& party, const Vm& peer) const;
@@ -128,7 +132,7 @@ class ChannelTable {
   std::unordered_map<const Party*, OfParty> by_party_;
   std::map<TwoVms, Between> between_vms_;
   std::map<const Vm*, size_t> count_by_vm_;
-  std::unordered_multimap<const Party*, Ended> ended_;  // by the reader
+  std::unordered_multimap<const Party*, Ended> ended_;  // by that side's party
   std::unordered_set<HeldChannel*> grown_;              // those whose pools are above their floor
   int64_t hoarded_ = 0;                                 // as of the last tick
   uint64_t next_id_;

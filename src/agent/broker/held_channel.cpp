@@ -85,6 +85,14 @@ void HeldChannel::adopt() {
   }
 }
 
+void HeldChannel::adopt_sealed() {
+  recalls_.reset();
+  pool_.adopt();
+  pool_.release();
+  for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
+    add_lease({.is_live = true, .ends = {}});
+}
+
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
   return {&memory(), slot, static_cast<uint32_t>(side), leases_[slot].ends[side].cookie};
 }
@@ -310,15 +318,11 @@ bool HeldChannel::has_unread(int side) const {
 }
 
 bool HeldChannel::has_stake(int side) const {
-  return has_unread(side) || std::ranges::any_of(live_slots(), [&](uint32_t slot) {
-           return !memory().end(slot, side).has_left() &&
-                  memory().end(slot, 1 - side).run() != channel::Run::kNone;
-         });
-}
-
-bool HeldChannel::is_left_by(int side) const {
-  return std::ranges::all_of(live_slots(),
-                             [&](uint32_t slot) { return memory().end(slot, side).has_left(); });
+  return std::ranges::any_of(live_slots(), [&](uint32_t slot) {
+    return !memory().end(slot, side).has_left() &&
+           (std::ranges::any_of(memory().slots[slot].ring, channel::has_unread) ||
+            memory().end(slot, 1 - side).run() != channel::Run::kNone);
+  });
 }
 
 }  // namespace nearwire::agent

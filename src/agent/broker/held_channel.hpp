@@ -51,7 +51,7 @@ class HeldChannel {
   static constexpr int64_t kFirstControlBytes = 4096;
   static constexpr int kFirstDescriptors = 3;
 
-  // `grant` or `adopt` must follow.
+  // `grant`, `adopt` or `adopt_sealed` must follow.
   HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::shared_ptr<ChannelFile> file,
               const Funding& funding);
   HeldChannel(const HeldChannel&) = delete;
@@ -62,6 +62,7 @@ class HeldChannel {
   void grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor);
   // For one that an earlier agent made. It gives out no slot until `note_mapped` has come from both sides.
   void adopt();
+  void adopt_sealed();
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Ends& ends() const { return ends_; }
@@ -98,9 +99,8 @@ class HeldChannel {
   [[nodiscard]] SlotEnd end_of(uint32_t slot, int side) const;
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] bool has_unread(int side) const;
-  // Whether that side has unread bytes, or a peer whose socket resets on close.
+  // Whether that side is in a slot with unread bytes, or with a peer whose socket resets on close.
   [[nodiscard]] bool has_stake(int side) const;
-  [[nodiscard]] bool is_left_by(int side) const;
   [[nodiscard]] int64_t charged_bytes() const { return control_.amount() + pool_.bytes(); }
   [[nodiscard]] const std::shared_ptr<ChannelFile>& file() const { return file_; }
 

@@ -54,7 +54,7 @@ void Parties::end(Party& party) {
 
 void Parties::dismiss(Vm& vm) {
   while (!vm.parties.empty()) end(**vm.parties.begin());
-  if (vm.is_away()) channels_.note_departure(vm);
+  if (vm.is_away() && vm.supplier != nullptr) channels_.note_departure(vm);
   local_(to_local::Dismiss{vm.id});
 }
 

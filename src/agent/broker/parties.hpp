@@ -30,6 +30,9 @@ class Parties {
   void hear(const to_broker::Said& message, Party& party);
   void hear(const to_broker::Ended& message, Party& party);
   void hear(to_broker::Found message);
+  void hear(to_broker::FoundSealed message, Party& party) {
+    channels_.adopt_sealed(party, std::move(message));
+  }
   void hear(const to_broker::Firewalls& message) { channels_.probing().hear(message); }
   void hear(const to_broker::NetworkChanged& /*message*/, Vm& vm) { channels_.probing().note_change(vm); }
   void hear(const to_broker::HostsNetworkChanged& /*message*/) { channels_.probing().note_hosts_change(); }

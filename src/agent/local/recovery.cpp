@@ -140,11 +140,20 @@ void Local::act(to_local::Recover& message) {
   for (const auto& [site, found] : surveys) {
     sealing[site] = [found = found, kept, signer = signer_] {
       const Sealed sealed = seal_orphans(*found, *kept, signer);
+      map_unread(*found, *kept);
       invite(*found);
       return sealed;
     };
   }
+  std::unordered_set<ino_t> counted;
   run_for_each(queue, sealing, [&](Site& site, Sealed sealed) {
+    for (FoundGuest& guest : surveys.at(&site)->guests) {
+      for (const auto& [name, memfd, file] : guest.channels) {
+        if (!file || !counted.insert(memfd.inode).second) continue;
+        if (const Session* const session = absent_session_for(site, guest))
+          broker_(to_broker::FoundSealed{session->id(), name.id, file, name.pids[0] == guest.task ? 0 : 1});
+      }
+    }
     count(*surveys.at(&site), site.name);
     broker_(to_broker::OrphansSealed{site.id, message.vms.extract(site.id).mapped(), outcome_of(sealed)});
   });

@@ -1,5 +1,6 @@
 #include "agent/local/survey.hpp"
 
+#include "protocol/channel/host.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::agent {
@@ -77,6 +78,22 @@ Survey survey(Residents residents, uint32_t signer, const Errands& closings,
   }
   found.is_whole &= residents.is_sure();
   return found;
+}
+
+void map_unread(Survey& found, const std::unordered_set<ino_t>& adopted) {
+  const auto has_unread = [](channel::Channel& memory) {
+    return std::ranges::any_of(
+        std::span(memory.slots, channel::slots_ever_given(memory)),
+        [](const channel::Slot& slot) { return std::ranges::any_of(slot.ring, channel::has_unread); });
+  };
+  for (FoundGuest& guest : found.guests) {
+    for (FoundChannel& each : guest.channels) {
+      const bool is_wanted = guest.files && !adopted.contains(each.memfd.inode) &&
+                             each.name.layout_version == channel::kLayoutVersion;
+      each.file = is_wanted ? try_to_map(Process(guest.task), each.memfd) : nullptr;
+      if (each.file && !has_unread(each.file->memory())) each.file = nullptr;
+    }
+  }
 }
 
 void invite(const Survey& found) {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "agent/channels/channel_file.hpp"
@@ -60,6 +61,9 @@ struct Survey {
 Survey survey(Residents residents, uint32_t signer, const Errands& closings,
               const std::shared_ptr<Share>& descriptors = nullptr);
 
+// After seal_orphans, and on the same errand. Only the channels that have unread bytes, and are not
+// `adopted`, then have a file.
+void map_unread(Survey& found, const std::unordered_set<ino_t>& adopted);
 // After seal_orphans, and on the same errand: tells each guest to look for seals and to call.
 void invite(const Survey& found);
 

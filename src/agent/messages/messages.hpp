@@ -224,6 +224,13 @@ struct Found {
   std::shared_ptr<ChannelFile> file;
   std::array<SessionId, 2> sessions;
 };
+// One that is sealed and has unread bytes. The session's process is that side of it.
+struct FoundSealed {
+  SessionId session;
+  uint64_t channel;
+  std::shared_ptr<ChannelFile> file;
+  int side;
+};
 // The session's process has called, and still has the channels that were Found.
 struct Resumed {
   SessionId session;
@@ -248,8 +255,9 @@ struct Unanswered {
   std::vector<uint64_t> cookies;  // of the sockets
 };
 
-using Message = std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged,
-                             Examined, Began, InGroup, Found, Resumed, Said, AskedRecall, Ended, Unanswered>;
+using Message =
+    std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged, Examined,
+                 Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended, Unanswered>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker
