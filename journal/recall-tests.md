@@ -29,7 +29,7 @@ Each test was ported to the promise that it guards. One was deleted only if its 
 | Its `test_a_hand_back_with_no_agent_fails_visibly_and_stalls_no_other_thread` | `test_a_wait_for_a_recall_stalls_no_other_thread`. The heir waits for the bytes in place of failing |
 | Its `test_a_program_under_nearwire_gets_the_socket_as_it_is` | The socket's times now never change |
 | Its `test_a_writer_that_has_forked_returns_to_rings_after_a_seal_that_told_it_nothing` | **Now expected to fail.** A parent is killed in a run while no agent watches, and its child resets the connection |
-| `test_agent_memory.py::test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes` | A shutdown now moves the unread bytes to TCP, where they are charged as TCP's are. It asked that rings held some, and now that they carried one write of each peer. A first port asked for half, and got 230 KB of 3.4 MB on a busy machine. The limit on the charge is the same |
+| `test_agent_memory.py::test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes` | A shutdown now moves the unread bytes to TCP, where they are charged as TCP's are. It asked that rings held some, and now that they carried one write of each peer. A first port asked for half, and got 230 KB of 3.4 MB on a busy machine: a write that outruns its pool's growth spills, and a ring whose reader never reads does not open again. That port is now `..._bears_the_recall_of_many_rings`. The old name has a stricter test, in which a whole 1 MiB must lie in the ring, and the reader's shared memory stay under a quarter of that |
 | `test_doctor.py` | It names the check `process-access` in place of `hand-back` |
 | `tests/upgrade`, `test_upgrades.py` | They begin under 0.5.0 in place of 0.4.0, and drain it first as the package does. What 0.4.0 stored is still opened |
 | The simulation's copy of a frozen ring, and its planted bug | The parties recall. A send buffer can fill, the agent can be killed, and a dead writer's ring is thawed. Five more bugs are planted |

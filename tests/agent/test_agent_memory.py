@@ -38,6 +38,29 @@ print("read", flush=True)
 input()
 """
 
+# Takes an address and its cgroup's memory.stat. It asks for bursts until one lies wholly in its ring, and
+# prints the shared memory that it is charged for then, and once it has read that.
+CHARGED_READER = f"""
+import fcntl, socket, struct, sys, termios, time
+def charge():
+    return next(row[1] for row in map(str.split, open(sys.argv[2])) if row[0] == "shmem")
+def kernels_count():
+    return connection.getsockopt(socket.IPPROTO_TCP, 0x4E57, 136)[128:]  # see wire/own_options.hpp
+print("ready", flush=True)
+input()
+connection = socket.create_connection((sys.argv[1], {PORT}))
+while True:
+    for _ in range(100):
+        connection.send(b"x"), connection.recv(1)
+    before = kernels_count()
+    connection.send(b"?"), time.sleep(0.2)
+    is_whole = struct.unpack("i", fcntl.ioctl(connection, termios.FIONREAD, bytes(4)))[0] == 1 << 20
+    unread = charge()
+    connection.recv(1 << 20, socket.MSG_WAITALL)
+    if is_whole and kernels_count() == before:
+        sys.exit(print("charged", unread, charge()))
+"""
+
 # Takes an address and a system call. Once it has a channel, it sets its limit to its present size. Then it
 # asks for less than the channel's pool takes, which on TCP it would have had to spare.
 AT_ITS_LIMIT = f"""
@@ -198,6 +221,21 @@ def test_channels_leave_most_of_what_a_program_has_not_used_of_its_limit(lab):
 
 
 def test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes(lab):
+    lab.start("vm1", PYTHON, "-c", BURSTS).wait_for_output("listening")
+    with memory_cgroup(64 * MIB) as (group, _):
+        command = (PYTHON, "-c", CHARGED_READER, lab.addr("vm1"), group / "memory.stat")
+        reader = lab.start("vm0", *command, stdin=subprocess.PIPE)
+        try:
+            reader.wait_for_output("ready")
+            (group / "cgroup.procs").write_text(str(reader.pid))
+            print(file=reader.stdin, flush=True)
+            reader.wait_for_output("charged", timeout=120)
+            assert max(map(int, reader.finish().split()[-2:])) < MIB // 4
+        finally:
+            reader.kill_group()
+
+
+def test_a_reader_in_a_memory_cgroup_bears_the_recall_of_many_rings(lab):
     limit = 32 * MIB
     with memory_cgroup(limit) as (group, usage_file):
         reader = lab.start("vm0", PYTHON, "-c", READER, 12, stdin=subprocess.PIPE)

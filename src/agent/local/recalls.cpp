@@ -113,6 +113,14 @@ bool end_run(int socket, const SlotEnd& writer) {
   return is_done;
 }
 
+// For an end whose own run is over.
+wire::MarkField spent_marks(const SlotEnd& end, Scope scope) {
+  const bool is_peers_over = end.peer().run() == Run::kNone;
+  if (!channel::has_unread(end.incoming()) || (is_peers_over && channel::is_frozen(end.incoming())))
+    return wire::kSlotMarks;
+  return is_peers_over || scope == Scope::kChannel ? wire::kRingsMark : wire::kWritingRingMark;
+}
+
 // False if it is to be tried again.
 bool settle(int socket, const SlotEnd& end, Scope scope, Clock::time_point closed_by) {
   if (end.shared().run() != Run::kNone) {
@@ -121,8 +129,7 @@ bool settle(int socket, const SlotEnd& end, Scope scope, Clock::time_point close
     if (!change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark) || !end_run(socket, end)) return false;
   }
   if (end.shared().run() != Run::kNone || end.shared().has_left()) return true;
-  const bool is_all_over = scope == Scope::kChannel || end.peer().run() == Run::kNone;
-  change_mark(socket, F_OFD_SETLK, F_UNLCK, is_all_over ? wire::kRingsMark : wire::kWritingRingMark);
+  change_mark(socket, F_OFD_SETLK, F_UNLCK, spent_marks(end, scope));
   return true;
 }
 
@@ -181,7 +188,7 @@ void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<Slo
     const channel::RunWord found{end.shared().run_word.load()};
     if (is_dead && found.run() == Run::kWriterRecalls)
       end.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
-    settle(socket, end, Scope::kChannel, {});
+    settle(socket, end, Scope::kSlot, {});  // an heir waits a moment for its peer's bytes
   };
   const std::set<pid_t>& candidates = heirs.get();
   with_own_descriptors([&] {
