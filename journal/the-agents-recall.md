@@ -82,6 +82,9 @@ while a recall's errand may have either socket. Refusing it instead failed a tes
 
 Release 0.5.0 touched only the sockets with unread bytes, and sent nothing. Nothing has been done to speed this up.
 
+We considered borrowing no socket whose ring is empty. But such a socket still resets on close, and its guest may make no call for hours. If it
+were killed meanwhile, its peer on another host could not prove the death, and would read a reset for an end of file. The time is spent before the VM is frozen.
+
 `agent drain` now answers only once its seals are over, or after 1 s. Before, a drained process could still hold a lock
 that stopped a checkpoint.
 
@@ -90,6 +93,6 @@ A look for rings that stand still skips a channel whose pool is all free, except
 ## What is left
 
 - An heir that has moved the socket to another descriptor without using it is not found, and resets the connection.
-- Before Linux 6.9, a process whose first thread has ended lends no socket. Its VM cannot depart until its unread bytes
-  have been read, or it has recalled them itself.
+- Before Linux 6.9, a process whose first thread has ended lends no socket. So its guest
+  [leaves its rings](bugs/main_thread_exit_resets_connection.md) before that thread ends. An heir in that state is not found.
 - After a departure that was refused, the VM's processes must call again, as after any departure that is rolled back.
