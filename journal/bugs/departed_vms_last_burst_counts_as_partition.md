@@ -4,7 +4,8 @@
 
 **Cause.** The target has heard of the departure, and its probes have been prompt. The VM then fills the queue in front of it and arrives by another way. The agent listens in each VM, where a packet does not say which way it came.
 
-**What we tried.** We counted every new arrival's packets until a later probe was answered, which cured the wider bug's script. We did not keep that: by our reading, in a fleet of two any source host that crashed at the end of a migration
-would give its errors up to 10 s late.
+**What we tried.** [A patch](../alternatives/remaining-faults/every_arrival_counts.patch) counts every new arrival's packets until a later probe is answered. The script then passes.
+But `SecondFault.AVmsTalkWithItsNewNeighbourDoesNotHideItsLastHostsCrash` missed its 2 s at all ten moments of arrival. So in a fleet of two, any source host that crashed at the end of a migration
+would give its errors late, by our reading up to 10 s. That is the commoner event, so we did not keep the patch.
 
 **Test.** `tests/bugs/migration/departed_vms_last_burst_counts_as_partition.py`

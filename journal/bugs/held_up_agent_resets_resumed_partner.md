@@ -10,7 +10,7 @@ By reasoning, a wait after every standstill or restart would fail it now and the
 
 **Fix.** The wait applies only to a VM that was last found with no link. A standstill no longer uses it up, and [the next worker inherits it](next_worker_resets_resumed_partner.md).
 
-**What remains.** An agent that [has seen nothing of the pause](unseen_pause_resets_resumed_partner.md) still allows no time.
+An agent that has seen nothing of the pause [has a fix of its own](unseen_pause_resets_resumed_partner.md).
 
 **Test.** `tests/bugs/migration/held_up_agent_resets_resumed_partner.py`
 

@@ -8,7 +8,9 @@ Nor can a living one, if the VM was failed over, died in a migration, or [may ha
 **Why it stays.** It takes one address in two places, a host that falls silent, and an unrelated peer that is silent for the same 1.4 s. Undoing the stand-in
 would leave every such container with no error after a plain crash of its peer's host. Proof in advance needs a listing of every container's sockets each second.
 
-A second attempt found nothing else that tells the two apart once the host is silent.
+**What we tried.** With [a patch](../alternatives/remaining-faults/no_silent_twin.patch), a silent host's VM stands in only for connections to that host's own address. The script then passes, and `containers_on_two_hosts_get_no_error.py` fails.
+
+We found nothing else that tells the two apart once the host is silent.
 
 | Idea | Why not |
 |---|---|

@@ -26,6 +26,9 @@ No cure here is in the product. Each entry has the results.
 | `copy_at_any_number.patch` | Keeping a closed socket at a number that the program could use | [A close at the limit](../../bugs/close_at_the_limit_ends_a_blocked_read.md) |
 | `only_compared_bytes.patch` | Opening a ring only after bytes that both ends have seen | [A rewriter](../../bugs/rewriter_adds_the_bytes_that_it_holds.md) |
 | `idle_mesh.py` | What the look for stalled readers costs the agent | [Keepalive](../../bugs/keepalive_ends_request_to_paused_peer.md) |
+| `every_arrival_counts.patch` | Counting each arrival's packets as a sign of a queue | [The last burst](../../bugs/departed_vms_last_burst_counts_as_partition.md) |
+| `machine_in_boot.patch`, `replaced_host.py` | Telling a machine from the last at its address | [A taken address](../../bugs/taken_host_address_resets_paused_vm.md) |
+| `no_silent_twin.patch` | No stand-in on a silent host | [The twin](../../bugs/twins_silent_host_resets_paused_outsider.md) |
 
 As root, from the repository's top:
 

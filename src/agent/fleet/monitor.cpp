@@ -220,7 +220,11 @@ void CrashMonitor::await_tick(Time due) {
 void CrashMonitor::tick() {
   const std::lock_guard lock(mutex_);
   tick_awaited_ = false;
-  if (const Time due = node_.next_tick(); due > steady_now()) return await_tick(due);
+  const Time due = node_.next_tick();
+  if (due > steady_now()) return await_tick(due);
+  if (due > Time() && steady_now() - due >= kErrorDue) {
+    for (auto& [name, vm] : vms_) vm.reconnected_by = steady_now() + kReconnecting;
+  }
   if (transport_) {
     receive();
     transport_->receive_echoes(

@@ -137,7 +137,7 @@ class CrashMonitor {
     bool is_replaced = false;
     // Set when it is found with no link. Ticks count it down, so a standstill does not.
     int unplugged_ticks = 0;
-    Time reconnected_by = kNever;  // if the last worker left it so
+    Time reconnected_by = kNever;  // if the last worker left it so, or nobody has looked for long
   };
 
   void add(const MonitoredVm& vm, Arrival arrival, bool departed, Time restore_due = {});

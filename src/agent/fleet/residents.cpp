@@ -101,9 +101,10 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Ti
   }
   vms_[vm.name].is_being_dumped =
       departed && std::ranges::any_of(hosted(resident), &AddressRecord::is_awaited);
-  // Its link may have only just come back, and its kernel repeats a lost ARP request after a second.
-  if (arrival == Arrival::kRestored && left_unplugged_.contains(vm.incarnation))
-    vms_[vm.name].reconnected_by = steady_now() + kAskingThroughACut + kHeartbeat;
+  // Its link may have only just come back. A long absence can hide a whole pause, and has made errors late.
+  if (arrival == Arrival::kRestored &&
+      (left_unplugged_.contains(vm.incarnation) || steady_now() - inherited_watch_ >= kErrorDue))
+    vms_[vm.name].reconnected_by = steady_now() + kReconnecting;
   ended_.erase(vm.name);
   if (arrival == Arrival::kRestored) return;
   sweeper_.note_arrival(vm.name, left_by);  // it may have missed rulings on its way here

@@ -46,6 +46,8 @@ inline constexpr Patience kPatient{1min + kPatience, 2min + kPatience};
 inline constexpr Time kLongestQueue = 10s;    // no packet is taken to wait longer than this
 inline constexpr Time kLongestDrain = 3min;   // nor a dead VM's kernel to go on delivering
 inline constexpr Time kLongestPause = 10min;  // of a whole machine, with the notice before it
-inline constexpr Time kSocketRest = 550ms;    // a socket answers one keepalive in 500 ms at most
+// A link that has just come back may lose an ARP request, which its kernel repeats after a second.
+inline constexpr Time kReconnecting = kAskingThroughACut + kHeartbeat;
+inline constexpr Time kSocketRest = 550ms;  // a socket answers one keepalive in 500 ms at most
 
 }  // namespace nearwire::fleet

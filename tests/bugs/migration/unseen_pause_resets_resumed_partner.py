@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If an agent stands still until a VM's pause ends, and the VM's peer migrates unannounced meanwhile, their connection can be reset.
-# Harm: reset
-# Rank: 63
-# Why: Allowing a second for ARP after every first look at a link makes errors late for a partner that migrates.
+# Status: fixed
+# Ringless: Its VMs are on different hosts.
 """A client is paused, and its agent stands still. Its server on another host then migrates and is not announced. The
 client resumes just after losing an ARP request, and so does its agent. The connection is healthy, and must be kept.
 
