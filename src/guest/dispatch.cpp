@@ -129,7 +129,7 @@ long judge_direct_end(Socket& socket, const Call& /*call*/) {
   if (socket.has(Fact::kHadEarlyCall)) settle_at_end(socket);
   const long held = take_held_error(socket);
   if (held == 0 && lost == 0) return error_for_skipped_bytes(socket);
-  socket.note(Fact::kReadHasFailed);
+  note_failed_read(socket);
   return held != 0 ? held : lost;
 }
 

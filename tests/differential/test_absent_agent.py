@@ -389,17 +389,13 @@ except OSError as error:
 """
 
 
-def run_to_send_of_one_byte(process):
-    sendto = 44
-    tracing.seize(process.pid)
-    print(file=process.stdin, flush=True)
-    tracing.run_to_call(process.pid, lambda call, _, __, size, *rest: (call, size) == (sendto, 1))
-
-
-def test_a_writer_that_is_killed_with_its_last_byte_in_hand_leaves_a_reset(make_lab):
-    with unread_bytes_and_no_agent(make_lab(1, 2), FORKER, "child", reads=LATE_READER) as (reader, writer):
-        run_to_send_of_one_byte(writer)
+def test_a_writer_that_is_killed_in_its_recall_loses_no_byte(make_lab):
+    sendmsg, closer = 46, SEND_UNREAD + "connection.close()"
+    with unread_bytes_and_no_agent(make_lab(1, 2), closer, reads=LATE_READER) as (reader, writer):
+        tracing.seize(writer.pid)
+        print(file=writer.stdin, flush=True)
+        tracing.run_to_call(writer.pid, lambda call, *rest: call == sendmsg)
         writer.kill()
         writer.wait()
         print(file=reader.stdin, flush=True)
-        assert reader.finish().split()[1:] == ["unrea", "ConnectionResetError"]
+        assert reader.finish().split()[1:] == ["unread"]

@@ -543,8 +543,10 @@ void judge_offer(Socket& socket) {
   if (eager && !every_call_waits) eager_losses.add();
 }
 
+// The agent seals the header only after its recalls, and the socket may have left by then.
 void note_leaving(Socket& socket) {
-  if (socket.mapping->sealed() && socket.in.ring.collected() != 0) reunion.note_parted(socket);
+  const bool is_ending = socket.mapping->sealed() || socket.mapping->shared->grants.unfinished.load() != 0;
+  if (is_ending && socket.in.ring.collected() != 0) reunion.note_parted(socket);
 }
 
 void expect_new_holder(Socket& socket) {

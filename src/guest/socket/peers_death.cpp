@@ -134,9 +134,15 @@ bool may_lack_ring_bytes(const Socket& socket) {
 }
 
 long error_for_skipped_bytes(Socket& socket) {
-  if (socket.has(Fact::kReadHasFailed) || !may_lack_ring_bytes(socket)) return 0;
-  socket.note(Fact::kReadHasFailed);
+  if (socket.has(Fact::kKnowsOfCut) || !may_lack_ring_bytes(socket)) return 0;
+  note_failed_read(socket);
   return -ECONNRESET;
+}
+
+void note_failed_read(Socket& socket) {
+  socket.note(Fact::kKnowsOfCut);
+  if (socket.holders.may_be_shared() && socket.slot.load() == nullptr)
+    remove_lasting_marks(socket.descriptor, wire::kRingBytesMark);
 }
 
 void fail_if_bytes_are_stranded(Socket& socket) {

@@ -52,6 +52,8 @@ bool may_lack_ring_bytes(const Socket& socket);
 // For a read to which the kernel has given 0, perhaps because another call has taken the reset. Returns
 // -ECONNRESET if that end would skip such bytes, and otherwise 0.
 long error_for_skipped_bytes(Socket& socket);
+// As on TCP, only one holder's read gets the error.
+void note_failed_read(Socket& socket);
 
 // With process_lock and the slot, before another holder may read. Nobody will recall the bytes of a writer
 // that has died or failed, so that holder must get an error in their place. As a rule the kernel has one.

@@ -381,7 +381,7 @@ class Reception {
         socket_.error.load() != 0 && socket_.error.load() != EPIPE &&
         (ended || result == -ENOTCONN || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
     if (const long held = takes_error ? take_held_error(socket_) : 0) result = held;
-    if (ended && result != 0) socket_.note(Fact::kReadHasFailed);
+    if (ended && result != 0) note_failed_read(socket_);
     return ended && result == 0 ? error_for_skipped_bytes(socket_) : result;
   }
 

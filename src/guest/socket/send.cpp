@@ -32,11 +32,11 @@ constexpr size_t kMostWithoutBlocking = 16 << 20;
 // A turn goes to whoever asks first, so a thread that has slept for it needs a start.
 constexpr int64_t kTimeToWake = 50 * kMicrosecond;
 
-// The bytes go nowhere, as they would on TCP. A file or a pipe gives up none for that, and gets EPIPE at
-// once.
+// The bytes go nowhere, as they would on TCP.
 long write_to_closed_peer(Socket& socket, Transfer& transfer) {
-  note_write_to_closed_peer(socket);
-  return transfer.goes_in_pieces ? send(socket, transfer) : static_cast<long>(transfer.size);
+  const long count = transfer.discard();
+  if (count > 0) note_write_to_closed_peer(socket);
+  return count;
 }
 
 class Transmission {
@@ -49,7 +49,10 @@ class Transmission {
       handle_agent_notices();
     }
     account();
-    if (has_met_fin_ && transfer_.done == 0) return write_to_closed_peer(socket_, transfer_);
+    if (has_met_fin_ && transfer_.done == 0) {
+      const bool is_shut = socket_.has(Fact::kShutForWriting);
+      return is_shut ? send(socket_, transfer_) : write_to_closed_peer(socket_, transfer_);
+    }
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 

@@ -7,6 +7,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/sys/proc.hpp"
 #include "protocol/wire/crash_mark.hpp"
@@ -77,6 +78,7 @@ long as_reported(Socket& socket, long result) {
     take_unread_reset(socket.descriptor);
   if (!has_failed) return result;
   socket.note(Fact::kHasFailed);
+  if (socket.slot.load() == nullptr) socket.note(Fact::kKnowsOfCut);
   socket.forget(Fact::kPeerHasClosed);
   return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;
 }
@@ -86,7 +88,7 @@ long after_direct_error(const Call& call, long result) {
   if (socket == nullptr) return result;
   const bool is_read = call.number == SYS_read || call.number == SYS_readv || call.number == SYS_recvfrom ||
                        call.number == SYS_recvmsg;
-  if (is_read && result == -ECONNRESET) socket->note(Fact::kReadHasFailed);
+  if (is_read && result == -ECONNRESET) note_failed_read(*socket);
   return as_reported(*socket, result);
 }
 

@@ -46,6 +46,13 @@ class FileSource final : public Transfer {
 
   long move(unsigned char* ring_bytes, size_t count) override { return read_file(ring_bytes, count); }
 
+  long discard() override {
+    const InTurn turn(socket_, socket_.out.turn);
+    const long count = stage();
+    done += std::max(count, 0L);
+    return count;
+  }
+
   // The kernel lets no other thread's bytes into a call of one piece, though a ring may take that in parts.
   long fill(TurnLock& /*turn*/, std::span<const iovec> records) override {
     const iovec& first = records[0];
@@ -133,6 +140,11 @@ class Splice final : public Transfer {
   }
 
   long move(unsigned char* /*ring_bytes*/, size_t /*count*/) override { return -EINVAL; }
+  long discard() override {
+    char bytes[1024];
+    iovec room{bytes, std::min(size, sizeof bytes)};
+    return front::block(call_of(SYS_vmsplice, call_.arg[0], &room, 1, call_.arg[5] & SPLICE_F_NONBLOCK));
+  }
   KernelStep kernel_step(int /*through*/, size_t /*limit*/, int /*more_flags*/) override {
     return {call_, size};
   }
@@ -148,13 +160,12 @@ bool pin_for_splice(Socket& socket, long pipe, int wrong_mode, unsigned flags) {
   if ((flags & ~kKnown) != 0 || sys(SYS_fcntl, pipe, F_GETPIPE_SZ) <= 0 ||
       (sys(SYS_fcntl, pipe, F_GETFL) & O_ACCMODE) == wrong_mode)
     return false;
-  const bool was_pinned = socket.barrier == wire::Reason::kSpliced;
   {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSpliced);
     begin_session();  // or the agent could not say why
   }
-  if (!was_pinned && wrong_mode == O_RDONLY) give_to_kernel(socket);  // a send recalls its own ring
+  if (wrong_mode == O_RDONLY) give_to_kernel(socket);  // a send recalls its own ring
   return true;
 }
 

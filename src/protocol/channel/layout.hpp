@@ -149,7 +149,7 @@ struct Demand {
   Atomic<uint32_t> burst_blocks;
 };
 
-// What the agent has granted of the pool, for its successor. No guest reads it.
+// What the agent has granted of the pool, for its successor. A guest takes only a hint from `unfinished`.
 struct Grants {
   Atomic<uint64_t> blocks[kBlocks / 64];  // a bit a block
   Atomic<uint32_t> is_seed;               // only the first page of block 0 is granted

@@ -1,16 +1,18 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: epoll can report ring bytes ahead of a killed peer's end of file that came up to 20 ms before them.
+# Fault: epoll can report ring bytes ahead of a killed peer's end of file if they come before the agent has heard of the death.
 # Harm: results
 # Rank: 45
-# Why: The kernel dates a FIN only to a tick of its clock.
-"""One connection's peer is killed, and another then gets ring bytes at once. The kernel reports the end first.
+# Why: The kernel does not date a reset, and dates a FIN only to a tick of its clock.
+"""One connection's peer is killed, and another then gets ring bytes at once. The agent is frozen meanwhile, as a
+late one would be. The kernel reports the end first.
 
-`control` waits for half a second between the two.
+`control` leaves the agent running, and waits for half a second between the two.
 """
 
 import time
 
+from rig.commands import nw
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 
 
@@ -20,11 +22,14 @@ def first_event():
     reader("first = c\n0")
     connect(reader, writer)
     reader("e = select.epoll(); e.register(first, select.EPOLLIN); e.register(c, select.EPOLLIN)\ne.poll(0)")
+    CONTROL or nw("lab", "pause", "host0")
     ending.kill()
     time.sleep(0.5 if CONTROL else 0)
     writer("c.send(b'!')")
     need_ring_bytes(reader)
-    return reader("'end' if e.poll(0)[0][0] == first.fileno() else 'bytes'")
+    came = reader("'end' if e.poll(0)[0][0] == first.fileno() else 'bytes'")
+    CONTROL or nw("lab", "resume", "host0")
+    return came
 
 
 def main():

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: `epoll_wait` can report a killed peer's end after another connection's later ring bytes.
-# Harm: results
-# Rank: 60
-# Why: A peer that is killed in a run sends a reset, which is not dated as its FIN was.
+# Status: fixed
 """One connection ends, and another then gets ring bytes. The kernel reports the end first. Here the bytes come first, if the
 peer was killed, and also in a wait that takes one event.
 

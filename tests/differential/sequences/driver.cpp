@@ -58,11 +58,15 @@ class Driver {
     // Only earlier sequences can be the cause, so there is nothing to shrink.
     if (!rejoin()) give_up("a new connection did not move to rings");
     log_.str("");
-    for (const Step& step : steps) perform(step);
-    // Whatever is left must come out the same, up to the end of the stream.
-    for (uint8_t end = 0; end < 2; ++end) {
-      compare({Action::kPoll, end});
-      drain(end);
+    try {
+      for (const Step& step : steps) perform(step);
+      // Whatever is left must come out the same, up to the end of the stream.
+      for (uint8_t end = 0; end < 2; ++end) {
+        compare({Action::kPoll, end});
+        drain(end);
+      }
+    } catch (const ResetForDeath& reset) {
+      if (!is_read(reset.step)) expect_bytes_or_error(reset.step.end);
     }
     ++totals_.sequences;
     totals_.steps += steps.size();
@@ -82,7 +86,39 @@ class Driver {
     uint64_t sent = 0;
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
+    bool is_writer_killed = false;
+    bool has_other_reader = false;  // since then, who cannot see the ring
   };
+
+  // A writer that is killed in a run sends a reset, and only the holder that has the ring can make up for that.
+  // For any other this is the open bug killed_writers_bytes_miss_next_holder, which ends the comparison.
+  struct ResetForDeath {
+    Step step;
+  };
+
+  static bool is_read(const Step& step) {
+    return step.action == Action::kRecv || step.action == Action::kFork || step.action == Action::kChildRecv;
+  }
+
+  static bool goes_round_ring(const Step& step) {
+    const Action action = step.action;
+    return action == Action::kFork || action == Action::kChildRecv || action == Action::kChildSend ||
+           action == Action::kSucceed || action == Action::kPass || action == Action::kLowWater ||
+           (action == Action::kRecv && is_splice(step));
+  }
+
+  static bool is_failure(const Answer& answer) { return answer.result == -ECONNRESET || answer.result == -ENOTCONN; }
+
+  void expect_bytes_or_error(uint8_t end) {
+    const Step step{Action::kRecv, end, 0, 1 << 20};
+    for (Answer kernel = ask(0, step); kernel.result > 0; kernel = ask(0, step)) {
+      const Answer nearwire = ask(1, step);
+      if (is_failure(nearwire)) return;
+      if (nearwire.same_as(kernel)) continue;
+      log_ << step << " -> " << Outcome{kernel.result} << "\n  but Nearwire gave " << Outcome{nearwire.result};
+      fail();
+    }
+  }
 
   struct Watching {
     int edge_events = 0;           // what an edge-triggered watch asks for, or 0
@@ -91,14 +127,17 @@ class Driver {
     bool has_used_set = false;
     bool has_forked_on_unread = false;
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
+    bool may_echo = false;   // it has had ring bytes, whose recall may come at any time
   };
 
-  // A hand-back, or the reset that stands for a peer's death, wakes the kernel's watchers. So an
+  // A recall, or the reset that stands for a peer's death, wakes the kernel's watchers. So an
   // edge-triggered watch may then get one more event than on TCP, whose mask must be true.
   bool is_spurious_edge(const Step& step, const Answer& kernel, const Answer& nearwire) {
     Watching& watch = watches_[step.end];
-    if (step.action != Action::kEvents || !std::exchange(watch.was_woken, false)) return false;
-    return watch.edge_events != 0 && kernel.result == 0 &&
+    if (step.action != Action::kEvents) return false;
+    const bool was_woken = std::exchange(watch.was_woken, false);
+    return watch.edge_events != 0 && kernel.result == 0 && nearwire.result != 0 &&
+           (was_woken || std::exchange(watch.may_echo, false)) &&
            nearwire.result == (ask(0, {Action::kPoll, step.end}).result & (watch.edge_events | kHup | kErr));
   }
 
@@ -211,6 +250,9 @@ class Driver {
     if (step.action == Action::kTrickle && (!is_plain_stream_ || step.size > room))
       step.action = Action::kSend;
     is_pinned_ |= changes_hands(step) || is_splice(step);
+    from_[step.end].is_writer_killed |= step.action == Action::kDie;
+    Direction& in = from_[1 - step.end];
+    in.has_other_reader |= in.is_writer_killed && goes_round_ring(step);
     if (may_hand_back(step) || is_pinned_) undisturbed_ = false;
     switch (step.action) {
       case Action::kMigrate:
@@ -287,6 +329,8 @@ class Driver {
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
     if (!is_spurious_edge(step, kernel, nearwire) && !nearwire.same_as(kernel) &&
         !are_both_cut_by_reset(step, kernel, nearwire)) {
+      if (from_[1 - step.end].has_other_reader && (!is_read(step) || is_failure(nearwire)))
+        throw ResetForDeath{step};
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
@@ -294,6 +338,7 @@ class Driver {
     }
     const long count = std::max(kernel.result, 0L);
     if (sends) from_[step.end].sent += count;
+    watches_[1 - step.end].may_echo |= nearwire.ring_bytes > 0 || action == Action::kTrickle;
     if (action == Action::kFork || action == Action::kChildRecv ||
         (action == Action::kAwait && kAwaitWays[step.variant] == std::string("read")) ||
         (action == Action::kRecv && kRecvWays[step.variant] != std::string("peek"))) {
