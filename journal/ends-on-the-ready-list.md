@@ -33,7 +33,7 @@ The guest takes the latest time that this allows. So no order that was right bec
 |---|---|
 | The earliest time that the tick allows | It would put the end before bytes that came just earlier |
 | A receive timestamp | [Tried before](bugs/write_after_killed_peers_fin_reads_reset.md). A FIN has none |
-| The time at which the agent hears of the death | Not built. It has no bound, and needs an agent |
+| The time at which the agent hears of the death | Rejected at first, since it has no bound and needs an agent. [It is now used first](bugs/killed_peers_end_is_dated_coarsely.md), because a reset has no other date |
 | A bell for each first write, so that the kernel's queue has the order | Not built. It is the system call that rings exist to save |
 
 ## What is left

@@ -37,3 +37,15 @@ Any other script that gives an event two seconds or more can be satisfied in tha
 
 The loader's scripts that use `scenarios/tail.sh` have a like weakness, which we have not cured. Their server closes after its last bytes, and that recalls them.
 So a read that goes round the guest now gets every byte. They still show that nothing is skipped, but no longer that the guest saw the call. That would take an unseen write behind unread ring bytes.
+
+## The differential tests
+
+| Test | Change |
+|---|---|
+| The generated sequences, after a peer's kill | **Weaker.** Once the survivor has let another holder or a `splice` at the socket, a difference ends the sequence. A read must still give TCP's bytes or an error |
+| The same, with an edge-triggered watch | **Weaker.** Ring bytes may raise one extra edge with a true mask, since [not every echo of a recall can be proved](bugs/hand_back_raises_an_extra_edge.md). The fixed cases allow none |
+| `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier` | The server's bytes are recalled before it is killed |
+| `test_absent_agent.py`, the writer that is killed with its last byte in hand | It is killed at its recall's send, and the reader must get every byte |
+
+The sequences found four faults of the first draft. A `sendfile` or a `splice` to a killed peer gave `EPIPE` one call early. A write after a shutdown could succeed behind that peer's reset.
+A `splice` from a socket did not wait for the recall if the program had spliced into it before. And a held reset was reported twice after the socket had been passed.

@@ -4,10 +4,13 @@ This bug is open. It is what remains of [a wider bug](killed_peers_end_is_report
 
 **Found by.** A model, by reading its own fix.
 
-**How it shows.** A peer is killed, and another connection gets ring bytes at once. A wait that begins after both reports the bytes first. No event is lost.
+**How it shows.** A peer is killed, and another connection gets ring bytes before the agent has heard of that. A wait that begins after both reports the bytes first. No event is lost.
 
-**Cause.** `TCP_INFO` gives a segment's age in ticks of up to 10 ms, and the guest takes the latest time that this allows.
+**Cause.** `TCP_INFO` gives a FIN's age in ticks of up to 10 ms, and none for a reset.
 
-**Why it stays.** [No finer date exists](../ends-on-the-ready-list.md#dating-a-killed-peers-end).
+**Attempt.** The agent stamps the dead side's slots as it seals them, and that is in the product. A write that followed the kill at once was then reported second in 30 tries of 30, where the script had shown the bug.
+So the script now freezes the agent. With no agent, a peer that is killed in a run has no date at all, where release 0.5.0 had the tick.
+
+**Why the rest stays.** [The kernel has no finer date](../ends-on-the-ready-list.md#dating-a-killed-peers-end). A BPF program on the socket's change of state could take one.
 
 **Test.** `tests/bugs/epoll/killed_peers_end_is_dated_coarsely.py`

@@ -12,6 +12,6 @@ It was what remained of [a wider bug](end_of_file_is_reported_out_of_order.md).
 
 **What remains.** [That date is coarse](killed_peers_end_is_dated_coarsely.md).
 
-**Open again.** Since [the recall](../recall.md) a peer that is killed in a run sends a reset, and that end is reported after bytes that came half a second later. We have not traced it further.
+**With the recall.** A peer that is killed in a run sends a reset, and `TCP_INFO` does not date one. The agent now stamps the slot when it hears of the death.
 
 **Test.** `tests/bugs/epoll/killed_peers_end_is_reported_out_of_order.py`

@@ -13,6 +13,8 @@ The kernel seems to follow a send that timed out after some bytes with another o
 **Fix.** After a timeout, a `sendfile` tries once more. It gets a new deadline if it has moved bytes since its last timeout, as the kernel's next send would.
 That alone was not enough: see [showing progress](../showing-progress.md).
 
-**Open again.** Since [the recall](../recall.md) a reader lends no room. The send buffer grows with the ring's bursts, and stays large when the reader slows down.
+**With the recall.** [The recall](../recall.md) dropped that fix, and we first blamed the send buffer that it grows. With early room back, one run in six still failed.
+Sampling `ss` showed the cause. A recall sends packets of the largest size, the reader's kernel joins them, and its window opened in steps of 165 KB, 0.55 s apart. On plain TCP the steps were 30 to 65 KB.
+The reader already tells the writer how much it has taken from TCP, so a `sendfile` now also starts its timeout again for each 64 KiB that has been read. No room is lent.
 
 **Test.** `tests/bugs/sockets/send_timeout_cuts_trickling_sendfile_short.py`

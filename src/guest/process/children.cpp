@@ -129,8 +129,12 @@ void before_exit() {
     for (Socket& socket : sockets) {
       if (!is_connection(socket)) continue;
       close_account_if_paid(socket);
-      if (is_kernels_alone(socket)) continue;
+      if (is_kernels_alone(socket)) {
+        reset_if_bytes_are_coming(socket);
+        continue;
+      }
       end_rings(socket);
+      reset_if_bytes_are_coming(socket);
       if (socket.holders.may_be_shared()) refill_between_calls(socket);
       if (!has_unread_in_ring(socket)) stamp_end(socket);
     }

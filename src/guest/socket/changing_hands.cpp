@@ -162,8 +162,9 @@ void hand_over(Socket& socket, Patience& patience) {
     look_for_death(socket);
     if (const Locked locked(process_lock); socket.slot.load() != nullptr) refill_between_calls(socket);
     if (const Locked locked(process_lock); socket.slot.load() != nullptr) fail_if_bytes_are_stranded(socket);
-    lock_and_settle(socket);
-    remove_lasting_marks(socket.descriptor, wire::kRingsMark);
+    const Locked locked(process_lock);
+    settle(socket);
+    if (socket.slot.load() != nullptr) remove_slot_marks(socket);
   }
   if (may_lack_ring_bytes(socket) && (poll_now(socket.descriptor, 0) & POLLERR) == 0)
     reset_connection(socket, socket.descriptor);

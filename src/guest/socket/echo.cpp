@@ -8,9 +8,10 @@
 namespace nearwire::guest {
 namespace {
 
-// Flow::echo has the kernel's count of bytes once the last recall has arrived, and these bits.
+// Flow::echo has the kernel's count of bytes once the last recall has arrived, above one of these verdicts.
 constexpr uint64_t kMayEcho = 1;
-constexpr uint64_t kIsJudged = 2;
+constexpr uint64_t kWasMissing = 2;
+constexpr int kVerdictBits = 2;
 
 constexpr uint64_t with_count(uint32_t count, uint32_t rest) {
   return uint64_t{count} << 32 | rest;
@@ -25,16 +26,26 @@ uint32_t name_of(const Watch& watch) {
 // Of two threads that judge at once, the one that finds bytes missing has the last word.
 void judge_recall(Socket& socket, const channel::Ring& incoming) {
   const uint32_t all = socket.flow.rerouting.taken_origin + incoming.tcp_taken.load() + unread_in(incoming);
-  const uint64_t judged = with_count(all, kIsJudged);
   const uint64_t before = socket.flow.echo.load();
-  if ((before & ~kMayEcho) == judged) return;
   tcp_info info{};
-  if (socket.watches != nullptr && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      static_cast<uint32_t>(info.tcpi_bytes_received) == all) {
-    socket.flow.echo.replace(before, judged | kMayEcho);
-  } else {
-    socket.flow.echo.store(judged);
-  }
+  if (static_cast<uint32_t>(before >> kVerdictBits) == all ||
+      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
+    return;
+  const auto missing = static_cast<int32_t>(all - info.tcpi_bytes_received);
+  const uint64_t count = (info.tcpi_bytes_received + missing) << kVerdictBits;
+  if (missing > 0) return socket.flow.echo.store(count | kWasMissing);
+  socket.flow.echo.replace(before, count | (missing == 0 ? kMayEcho : 0));
+}
+
+// A restore begins the kernel's count again.
+bool are_recalled_bytes_coming(Socket& socket) {
+  note_any_recall(socket);
+  const uint64_t echo = socket.flow.echo.load();
+  tcp_info info{};
+  return (echo & kWasMissing) != 0 && !socket.holders.is_restored() &&
+         cookie_of(socket.descriptor) == socket.holders.cookie() &&
+         get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         info.tcpi_bytes_received < echo >> kVerdictBits;
 }
 
 void expect_true_edge(Socket& socket) {
@@ -52,8 +63,7 @@ uint64_t sign_of_room(const Socket& socket, const Watch& watch) {
 bool is_echo(const Socket& socket, const Watch& watch, bool wants_room) {
   if (!may_echo(socket) || socket.holders.may_be_shared()) return false;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
-  return queue &&
-         socket.flow.echo.load() == with_count(queue->info.tcpi_bytes_received, kIsJudged | kMayEcho) &&
+  return queue && socket.flow.echo.load() == (queue->info.tcpi_bytes_received << kVerdictBits | kMayEcho) &&
          (!wants_room || socket.flow.room_shown.load() == with_count(sequence_sent(*queue), name_of(watch)));
 }
 

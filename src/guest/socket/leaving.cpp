@@ -1,7 +1,10 @@
 #include "guest/socket/leaving.hpp"
 
+#include <sys/ioctl.h>
+
 #include "guest/link/session.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/echo.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
@@ -69,9 +72,8 @@ void let_go_of_slot(Socket& socket) {
 void leave_slot(Socket& socket) {
   if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) take_reset_for_fin(socket);
   // A process that has let go of its host has removed the marks, and these would be a relative's.
-  const bool is_emptied = pass_recalled(socket) && !has_unread(incoming_of(socket));
-  if (!socket.holders.is_idle())
-    remove_lasting_marks(socket.descriptor, is_emptied ? wire::kSlotMarks : wire::kRingsMark);
+  pass_recalled(socket);
+  if (!socket.holders.is_idle()) remove_slot_marks(socket);
   give_up_end(socket);
   let_go_of_slot(socket);
 }
@@ -108,6 +110,13 @@ void show_progress_to_holders(Socket& socket) {
                          has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kSlotMarks);
 }
 
+bool will_reset_on_close(const Socket& socket) {
+  if (!has_unread(socket.out.ring.ring()) || socket.holders.may_be_shared()) return false;
+  const linger& programs = socket.options.on_close;
+  return (programs.l_onoff != 0 && programs.l_linger == 0) || has_unread_in_ring(socket) ||
+         queued_bytes(socket.descriptor, FIONREAD) != 0;
+}
+
 void drain(Socket& socket) {
   if (!try_to_end_run(socket)) return;
   if (needs_slot(socket)) return show_progress_to_holders(socket);
@@ -118,6 +127,13 @@ void drain(Socket& socket) {
 }
 
 }  // namespace
+
+void remove_slot_marks(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  const bool has_bytes = slot != nullptr && has_unread(socket.incoming(*slot)) &&
+                         !(is_frozen(socket.incoming(*slot)) && peers_end(socket).run() == Run::kNone);
+  remove_lasting_marks(socket.descriptor, has_bytes ? wire::kRingsMark : wire::kSlotMarks);
+}
 
 bool slot_is_spent(const Socket& socket) {
   const channel::Slot* slot = socket.slot.load();
@@ -164,8 +180,7 @@ void end_run_beside_writers(Socket& socket, Afterwards afterwards) {
     if (!patience.nap()) return;
     const Locked locked(process_lock);
     if (socket.slot.load() == nullptr || own_end(socket).run() == Run::kNone) return;
-    if (patience.is_time_to_ask())
-      tell_agent(wire::Recall{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
+    if (patience.is_time_to_ask()) tell_agent(wire::RecallSocket{.cookie = own_end(socket).cookie});
   }
   if (socket.slot.load() != nullptr) insist_on_end_of_run(socket, afterwards);
   end_turn(socket, socket.out.turn);
@@ -230,6 +245,7 @@ void forget_connection(Socket& socket) {
   remove_name_marks(socket.descriptor);
   socket.facts.store(0);
   socket.error.store(0);
+  socket.flow.echo.store(0);
   socket.offering = {};
   advance(socket, Event::kEmptied);
   advance(socket, Event::kDisconnect);
@@ -237,6 +253,11 @@ void forget_connection(Socket& socket) {
 
 bool is_in_short_call(Socket& socket) {
   return socket.slot.load() != nullptr && !TurnsIfFree(socket);
+}
+
+void reset_if_bytes_are_coming(Socket& socket) {
+  if (!socket.holders.may_be_shared() && are_recalled_bytes_coming(socket))
+    set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
 }
 
 // Unread bytes stay in the ring, so a copy of the socket that nobody knows of has them recalled.
@@ -247,7 +268,9 @@ void close_socket(Socket& socket) {
   if (socket.slot.load() != nullptr) {
     stamp_end(socket);
     seal_rings(socket);
-    has_map_sent_in_run(socket) ? abandon_run(socket) : insist_on_end_of_run(socket, Afterwards::kCloses);
+    if (has_map_sent_in_run(socket)) abandon_run(socket);
+    if (will_reset_on_close(socket)) end_run_in_place(socket);
+    insist_on_end_of_run(socket, Afterwards::kCloses);
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);
       if (const uint32_t events = poll_now(socket.descriptor, 0)) events_after_death(socket, events);
@@ -259,6 +282,7 @@ void close_socket(Socket& socket) {
     tell_both_sides(socket);
     leave_slot(socket);
   }
+  reset_if_bytes_are_coming(socket);
   // Only the file's last close would do this, and CRIU refuses a registration whose descriptor has gone.
   if (socket.holders.may_be_shared()) socket.kernel_news.leave_ear(socket.descriptor);
   judge_offer(socket);

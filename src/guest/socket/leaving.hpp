@@ -19,6 +19,9 @@ enum class Cause {
 // For a socket with a slot: whether neither of its rings will ever take a byte again. Needs no lock.
 bool slot_is_spent(const Socket& socket);
 
+// Once its rings are sealed and its own run is over. Needs no lock.
+void remove_slot_marks(const Socket& socket);
+
 // These take process_lock, so no lock may be held.
 
 void lock_and_end_rings(Socket& socket, Cause cause);
@@ -53,6 +56,8 @@ void forget_connection(Socket& socket);
 // Once the last descriptor has left the table. True if a short call still has a turn, and then the socket
 // will be posted as unsettled when that is over.
 bool is_in_short_call(Socket& socket);
+// Before a close or an exit. TCP would have had those bytes unread, and so have sent a reset.
+void reset_if_bytes_are_coming(Socket& socket);
 // When no call is under way, and before the kernel's socket is closed.
 void close_socket(Socket& socket);
 

@@ -168,6 +168,14 @@ Recall end_run(Socket& socket) {
   return Recall::kDone;
 }
 
+void end_run_in_place(Socket& socket) {
+  Atomic<uint8_t>& word = own_end(socket).run_word;
+  const channel::RunWord found{word.load()};
+  if (found.run() == Run::kRunning && !is_frozen(socket.out.ring.ring()) &&
+      word.replace(found.word, found.then(Run::kNone)))
+    socket.out.has_run = false;
+}
+
 void abandon_run(Socket& socket) {
   reset_connection(socket, socket.descriptor);
   socket.out.has_run = false;

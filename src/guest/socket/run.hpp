@@ -16,6 +16,9 @@ bool begin_run(Socket& socket, uint32_t given);
 // Before the kernel's socket sends anything, or reaches a holder that might. If the run is over, the socket
 // may hold an error that this has met. It waits only in a socket map, for a second at most.
 Recall end_run(Socket& socket);
+// For a close that sends a reset, which would drop whatever a recall had not yet transmitted. The reader
+// takes the bytes from the ring. It does nothing if a recall has begun.
+void end_run_in_place(Socket& socket);
 // For a run that cannot be ended. The connection fails visibly.
 void abandon_run(Socket& socket);
 

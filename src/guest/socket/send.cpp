@@ -350,6 +350,11 @@ class Transmission {
            !socket_.holders.may_be_shared() && !awaits_widening(socket_) && !socket_.out.has_run;
   }
 
+  [[nodiscard]] uint32_t taken_by_reader() const {
+    return slot_ != nullptr && socket_.is(State::kRing) ? socket_.outgoing(*slot_).tcp_taken.load()
+                                                        : taken_from_;
+  }
+
   // For a step that ends the call.
   bool end_with(long failure) {
     failure_ = failure;
@@ -362,13 +367,17 @@ class Transmission {
     if (may_go_on_in_one_call()) return goes_on_in_one_call_ = true;
     // The kernel makes another send, with the whole timeout, after each piece, and after one that has moved
     // bytes before it timed out.
+    // A recall's large packets open the window in larger steps than TCP's would, so a piece that has been
+    // read counts too.
     const bool is_new_send =
         transfer_.goes_in_pieces &&
-        (has_timed_out_ ? transfer_.done > timed_out_at_ : transfer_.done - timed_from_ >= kKernelsPiece);
+        (taken_by_reader() - taken_from_ >= kKernelsPiece ||
+         (has_timed_out_ ? transfer_.done > timed_out_at_ : transfer_.done - timed_from_ >= kKernelsPiece));
     if (has_timed_out_) timed_out_at_ = transfer_.done;
     if (!std::exchange(waited_, true) || is_new_send) {
       deadline_ = Deadline(socket_.options.send_timeout);
       timed_from_ = transfer_.done;
+      taken_from_ = taken_by_reader();
       has_timed_out_ = false;
     }
     if (has_timed_out_) return end_with(-EAGAIN);
@@ -391,6 +400,7 @@ class Transmission {
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   size_t timed_from_ = 0;          // what had been sent when `deadline_` began
   size_t timed_out_at_ = 0;        // and when it last passed
+  uint32_t taken_from_ = 0;        // what the reader had taken from TCP when it began
   long failure_ = 0;
   bool pool_is_low_ = false;
   bool gives_way_ = false;  // to a thread that waits for the turn

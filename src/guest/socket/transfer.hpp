@@ -32,7 +32,8 @@ class Transfer {
     return move_in(turn, static_cast<unsigned char*>(records[0].iov_base), records[0].iov_len);
   }
 
-  // Takes the first bytes of a send from their source, for a peer that has closed. Returns how many, or -errno.
+  // Takes the first bytes of a send from their source, for a peer that has closed. Returns how many, or
+  // -errno.
   virtual long discard() { return static_cast<long>(size); }
 
   // A call that goes on from `done` through the kernel's socket, for at most `limit` bytes. It is the

@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A blocking `sendfile` with a short send timeout returns early beside a slow reader, where on TCP it goes on to the end.
-# Harm: results
-# Rank: 55
-# Why: The send buffer has grown to take a recall of the whole ring, and the kernel calls it writable only when a third is free.
+# Status: fixed
 """A blocking sendfile has a send timeout of 0.3 s. Its reader takes some bytes in each such time, but too few to make the
-socket look writable. On TCP the call as a rule goes on to the end. Here it returns short.
+socket look writable. On TCP the call as a rule goes on to the end. So it must here.
 
 `control` has a reader that keeps up.
 """

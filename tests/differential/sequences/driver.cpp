@@ -90,8 +90,9 @@ class Driver {
     bool has_other_reader = false;  // since then, who cannot see the ring
   };
 
-  // A writer that is killed in a run sends a reset, and only the holder that has the ring can make up for that.
-  // For any other this is the open bug killed_writers_bytes_miss_next_holder, which ends the comparison.
+  // A writer that is killed in a run sends a reset, and only the holder that has the ring can make up for
+  // that. For any other this is the open bug killed_writers_bytes_miss_next_holder, which ends the
+  // comparison.
   struct ResetForDeath {
     Step step;
   };
@@ -107,7 +108,9 @@ class Driver {
            (action == Action::kRecv && is_splice(step));
   }
 
-  static bool is_failure(const Answer& answer) { return answer.result == -ECONNRESET || answer.result == -ENOTCONN; }
+  static bool is_failure(const Answer& answer) {
+    return answer.result == -ECONNRESET || answer.result == -ENOTCONN;
+  }
 
   void expect_bytes_or_error(uint8_t end) {
     const Step step{Action::kRecv, end, 0, 1 << 20};
@@ -115,7 +118,8 @@ class Driver {
       const Answer nearwire = ask(1, step);
       if (is_failure(nearwire)) return;
       if (nearwire.same_as(kernel)) continue;
-      log_ << step << " -> " << Outcome{kernel.result} << "\n  but Nearwire gave " << Outcome{nearwire.result};
+      log_ << step << " -> " << Outcome{kernel.result} << "\n  but Nearwire gave "
+           << Outcome{nearwire.result};
       fail();
     }
   }
