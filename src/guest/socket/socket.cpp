@@ -78,7 +78,6 @@ long as_reported(Socket& socket, long result) {
     take_unread_reset(socket.descriptor);
   if (!has_failed) return result;
   socket.note(Fact::kHasFailed);
-  if (socket.slot.load() == nullptr) socket.note(Fact::kKnowsOfCut);
   socket.forget(Fact::kPeerHasClosed);
   return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;
 }

@@ -128,7 +128,7 @@ enum class Fact : uint16_t {
   kHasProgramsLocks = 4096,  // or may have, which the close of any of its descriptors would drop
   kMayBeOnLoan = 8192,       // the guest has given up waiting for the agent, which may still hold it
   kHasAwaitedPeer = 16384,   // in vain, for its recall. A call that a signal restarts does not wait again
-  kKnowsOfCut = 32768,       // a read has failed, or any call has while the socket had no ring to read
+  kKnowsOfCut = 32768,       // a read has failed, so the program knows that its stream is not whole
 };
 
 // See process/identity.hpp. Changes under process_lock.

@@ -6,8 +6,12 @@ unread byte. Its client is half a second late, and on TCP it still reads the who
 In `control` the server closes in the ordinary way.
 """
 
+import fcntl
+import termios
+import time
+
 from rig.commands import nw
-from rig.pair import CONTROL, End, connect, run
+from rig.pair import CONTROL, End, connect, outcome, run
 
 SIZE = 200_000
 
