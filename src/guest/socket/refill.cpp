@@ -36,6 +36,8 @@ int reconnect(int descriptor, Patience& patience) {
   sys(SYS_getsockname, descriptor, &name, &size);
   name.sin6_port = 0;  // in the same place for IPv4
   const long listener = open_own(SYS_socket, name.sin6_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  // Its connection inherits this, so no kill can make that send a FIN.
+  set_option(static_cast<int>(listener), SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
   long accepted = -1;
   sockaddr_in6 caller{};
   if (sys(SYS_bind, listener, &name, size) == 0 && sys(SYS_listen, listener, 1) == 0 &&
@@ -74,7 +76,6 @@ bool deliver(Socket& socket, channel::Reader& ring) {
   kReceiveBuffer.grow_towards(descriptor, 4 * all);
   const int sender = reconnect(descriptor, patience);
   if (sender < 0) return false;
-  set_option(sender, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
   bool is_whole = send_all(sender, ring, patience);
   set_option(sender, IPPROTO_TCP, TCP_NODELAY, 1);
   while (is_whole && queued_bytes(descriptor, FIONREAD) != all) is_whole = patience.nap();
