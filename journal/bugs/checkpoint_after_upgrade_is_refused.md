@@ -1,15 +1,18 @@
-# A container that has run through an upgrade cannot be checkpointed
+# A container that had run through an upgrade could not be checkpointed
 
-A model found it, as an independent tester. It is the open half of [an earlier bug](upgrade_spoils_checkpoints.md).
+A model found it, as an independent tester. It was the open half of [an earlier bug](upgrade_spoils_checkpoints.md).
 
-**How it shows.** The runtime refuses the checkpoint, and says why. The container runs on.
+**How it showed.** The runtime refused the checkpoint, and said why. The container ran on.
 
-**Cause.** The upgrade has deleted the launcher that the container has mounted, and the library that it has mapped. CRIU [could not restore it](checkpoint_after_upgrade_loses_container.md).
+**Cause.** The upgrade had deleted the launcher that the container had mounted, and the library that it had mapped. CRIU [could not restore that](checkpoint_after_upgrade_loses_container.md).
 
-**Not fixed.** We mounted the new launcher in the running container, and raised CRIU's limit for deleted files. The dump then failed on the old library, which still has a name in `lib/nearwire-0.4.0`,
-and asked for `link-remap`. With that it failed again: CRIU must make a link in the folder as the container has it mounted, which is read-only. To make that writable would let a container change the host's library.
-The container ran on each time.
+**Fix.** Only the mount was in the way. Before a dump the runtime mounts the new launcher in its place. CRIU saves the deleted library in the images, and at the restore
+it gives that a second name for a moment, in the host's folder. So that folder must be on a writable file system.
 
-A folder for each build [was weighed](../moving-by-criu.md#another-build), but not built. It would do nothing for the containers of 0.4.0.
+**A wrong guess.** A first attempt did the same for a container of 0.4.0, and we took its failure for a general one. But only the library of that release keeps a name after an upgrade, in `lib/nearwire-0.4.0`.
+CRIU then wants to make a link during the dump, in a folder that is read-only there. Such a dump still fails and the container runs on. So does one whose deleted library is over CRIU's
+limit of 1 MiB, as an unstripped one is.
 
-**Test.** `tests/bugs/upgrades/checkpoint_after_upgrade_is_refused.py`
+A folder for each build [was weighed](../moving-by-criu.md#another-build), but not built.
+
+**Test.** `tests/bugs/upgrades/checkpoint_after_upgrade_is_refused.py`. It also restores a checkpoint that 0.5.0 made of a busy connection.

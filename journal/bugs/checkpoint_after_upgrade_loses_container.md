@@ -7,6 +7,6 @@ and the container's memory was gone. An unstripped build hid that: its library i
 
 **Cause.** The container has the earlier release's files mounted and mapped, and those have been deleted.
 
-**Fix.** The runtime refuses that checkpoint, and the container runs on. It cannot be moved by CRIU until it has been restarted.
+**Fix.** Release 0.5.0 refused that checkpoint. The runtime now [replaces the deleted mount](checkpoint_after_upgrade_is_refused.md) first.
 
 **Test.** `tests/bugs/upgrades/checkpoint_after_upgrade_loses_container.py`

@@ -1,13 +1,13 @@
-# A dead peer's socket stops a dump
+# A dead peer's socket stopped a dump
 
 **Found by.** A model, as an independent tester before release.
 
-**How it shows.** A peer is killed on unread ring bytes. The socket's only holder reads the reset, and keeps the socket open. After `vm depart`, `criu dump` fails with "Some file locks are hold".
+**How it showed.** A peer was killed on unread ring bytes. The socket's only holder read the reset, and kept the socket open. After `vm depart`, `criu dump` failed with "Some file locks are hold".
 [The manual](../../docs/migration-reference.md) asks for `--file-locks` only if several processes hold one connection.
 
-**Cause.** `keep_own_name` in `src/guest/socket/lost_bytes.cpp` stores the socket's name in lasting marks. Those are file locks, and the departure leaves them.
-By reading, the mark for a reset that a write has taken does the same. We have not run that case.
+**Cause.** The guest made that reset by disconnecting the socket, which loses its address. So it stored the address in lasting marks, which are file locks.
 
-**Not fixed.** With `--file-locks` the dump succeeds, which we ran, and the runtimes add that option by themselves. We built no cure. The marks are how a later holder, after a fork or an `exec`, learns the socket's name and its reset, so to drop them at a departure would trade a refused dump for a wrong answer.
+**Fix.** [The recall](../recall.md) sends the unread bytes to the dead peer's kernel, which resets the connection itself. Nothing is disconnected, and no mark stays.
+By reading, the marks still stay where the guest has to reset a connection, as for a spoilt ring.
 
 **Test.** `tests/bugs/migration/dead_peers_socket_stops_dump.py`

@@ -12,6 +12,6 @@ another file system.
 
 The script used to replace the files by itself, before any code of the new release could run, so nothing could pass it. It now installs as `make install` does.
 
-A host that never had that build of 0.4.0 needs a copy of the folder. [The other order of events](checkpoint_after_upgrade_is_refused.md) is still open.
+A host that never had that build of 0.4.0 needs a copy of the folder. [The other order of events](checkpoint_after_upgrade_is_refused.md) has an entry of its own.
 
 **Test.** `tests/bugs/upgrades/upgrade_spoils_checkpoints.py`

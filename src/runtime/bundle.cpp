@@ -1,9 +1,13 @@
 #include "runtime/bundle.hpp"
 
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -326,11 +330,24 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   return vm.addresses.empty() && !choices().tenant ? std::nullopt : std::optional(vm);
 }
 
-bool Bundle::has_replaced_files(int pid) const {
+// CRIU would end the container, and leave an image that names a deleted mount and cannot be restored.
+void Bundle::renew_launcher(int pid) const {
   const std::string prefix = mounted_prefix();
+  const std::string launcher = prefix + kLauncher;
   std::error_code absent;
-  return !prefix.empty() &&
-         fs::hard_link_count(fmt::format("/proc/{}/root{}{}", pid, prefix, kLauncher), absent) == 0;
+  if (prefix.empty() || fs::hard_link_count(fmt::format("/proc/{}/root{}", pid, launcher), absent) != 0) return;
+  const auto check = [](int result) { return base::check(result, "cannot mount the upgraded launcher"); };
+  const base::Descriptor mounts = base::open_file(fmt::format("/proc/{}/ns/mnt", pid), O_RDONLY);
+  const base::Descriptor fresh(
+      check(open_tree(AT_FDCWD, base::nearwire_command().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
+  mount_attr options{MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV, 0, MS_PRIVATE, 0};
+  check(mount_setattr(fresh.get(), "", AT_EMPTY_PATH, &options, sizeof options));
+  std::async(std::launch::async, [&] {
+    check(unshare(CLONE_FS));
+    check(setns(mounts.get(), CLONE_NEWNS));
+    check(umount2(launcher.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW));
+    check(move_mount(fresh.get(), "", AT_FDCWD, launcher.c_str(), MOVE_MOUNT_F_EMPTY_PATH));
+  }).get();
 }
 
 fs::path Bundle::parts() const {

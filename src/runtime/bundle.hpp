@@ -40,8 +40,8 @@ class Bundle {
   [[nodiscard]] std::optional<std::string> own_preload_if_hidden(const nlohmann::json& process,
                                                                  int pid) const;
   [[nodiscard]] const nlohmann::json& first_process() const { return config_.at("process"); }
-  // Whether Nearwire has been installed anew since the container, whose first process is `pid`, was made.
-  [[nodiscard]] bool has_replaced_files(int pid) const;
+  // Gives the container, whose first process is `pid`, the new launcher if an upgrade has deleted its own.
+  void renew_launcher(int pid) const;
   // The host's folder from which the container has the library and the loader, or nothing.
   [[nodiscard]] std::filesystem::path parts() const;
   // For a restored container, whose mounts name the files of the host that it was made on.

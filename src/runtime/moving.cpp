@@ -166,10 +166,7 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   const Bundle bundle(state.at("bundle").get<std::string>());
   const fs::path parts = bundle.parts();
   const std::chrono::seconds limit = bundle.longest_move();
-  // CRIU would end the container, and leave an image that it cannot restore.
-  if (bundle.has_replaced_files(state.at("pid")))
-    base::fail("Nearwire has been upgraded since {} started, so its checkpoint could not be restored",
-               call.container);
+  bundle.renew_launcher(state.at("pid"));
   if (call.has_flag("--pre-dump")) runtime.become(call.words);
 
   if (!parts.empty()) attempt(call, [&] { save_parts(parts, images_of(call)); });

@@ -2,11 +2,12 @@
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
 """Nearwire is installed anew under a running container, which is then checkpointed. CRIU ends the container, and cannot
-restore the image, which names a deleted file. Here a stand-in for runc only notes that it was asked.
+restore the image, which names a deleted file. Here a stand-in for runc only notes the container's mounts, of which none may be deleted.
 
-`control` installs nothing, and the checkpoint must go ahead.
+`control` installs nothing.
 """
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -14,7 +15,7 @@ from pathlib import Path
 from rig import box
 from rig.box import CONTROL, NEARWIRE, main, run
 
-RUNC = '#!/bin/sh\n[ "$1" = checkpoint ] && exec touch /run/asked\nexec {} "$@"\n'
+RUNC = '#!/bin/sh\n[ "$1" = checkpoint ] && exec cp /proc/{}/mountinfo /run/mounts\nexec {} "$@"\n'
 
 
 def case(host):
@@ -29,11 +30,13 @@ def case(host):
     container = host.podman_run("-d", "--name=db", command=["sleep", "100"]).stdout.strip()
     if not CONTROL:
         os.rename(shutil.copy2(NEARWIRE, prefix / "new"), prefix / "bin/nearwire")
-    (prefix / "runc").write_text(RUNC.format(shutil.which("runc")))
+    pid = json.loads(run("runc", "state", container).stdout)["pid"]
+    (prefix / "runc").write_text(RUNC.format(pid, shutil.which("runc")))
     (prefix / "runc").chmod(0o755)
     done = run(box.WRAPPER, "checkpoint", container, env={"PATH": f"{prefix}:/usr/bin"}, check=False)
-    came = {"status": done.returncode, "asked": Path("/run/asked").exists(), "registered": "db" in host.vms()}
-    expected = {"status": int(not CONTROL), "asked": CONTROL, "registered": not CONTROL}
+    mounts = [each.split() for each in Path("/run/mounts").read_text().splitlines()] if done.returncode == 0 else []
+    came = [(each[3].endswith("deleted"), each[5][:15]) for each in mounts if "/nearwire/" in each[4]]
+    expected = [(False, "ro,nosuid,nodev")] * 2
     print(f"{done.stderr}expected: {expected}\ncame:     {came}")
     return came == expected
 

@@ -10,4 +10,4 @@ its path in the host's folder, where it has been replaced. The files are put in 
 
 from scenarios.upgraded_container import main
 
-main(upgrades_first=False)
+main()

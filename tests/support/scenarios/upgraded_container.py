@@ -1,4 +1,4 @@
-"""A container of release 0.4.0 (in $OLD) is checkpointed and restored, with an upgrade on the way."""
+"""A container of an earlier release (in $OLD) is checkpointed and restored, with an upgrade on the way."""
 
 import os
 import time
@@ -8,6 +8,7 @@ import harness
 from rig.two_vms import CONTROL, NEARWIRE, sh, verdict
 from scenarios import redis_pair
 
+INSTALLED = "/opt/nw/bin/nearwire"
 PARTS = "bin/nearwire bin/nearwire-runc lib/nearwire/nearwire lib/nearwire/libnearwire.so lib/nearwire/nearwire-loader"
 PUT_IN_PLACE = Path(harness.__file__).resolve().parents[2] / "packaging/put-in-place"
 
@@ -21,22 +22,23 @@ def install(command):
 def upgrade():
     if not CONTROL:
         install(NEARWIRE)
-        sh("/opt/nw/bin/nearwire agent reload")
+        sh(f"{INSTALLED} agent reload")
 
 
-def main(upgrades_first):
+def start_under_release():
     sh("mkdir -p /opt/nw; mount -t tmpfs nw /opt/nw")
     install(os.environ["OLD"])
-    redis_pair.NEARWIRE = "/opt/nw/bin/nearwire"
-    redis_pair.start("/opt/nw/bin/nearwire-runc")
+    redis_pair.NEARWIRE = INSTALLED
+    redis_pair.start(f"{INSTALLED}-runc")
+
+
+def main():
+    start_under_release()
     sh("podman rm -f -t0 client")
-    if upgrades_first:
-        upgrade()
-    sh("/opt/nw/bin/nearwire vm depart db")
+    sh(f"{INSTALLED} vm depart db")
     time.sleep(2)
     came = {"checkpoint": sh("podman container checkpoint db >/dev/null 2>&1; echo $?")}
-    if not upgrades_first:
-        upgrade()
+    upgrade()
     came["restore"] = sh("podman container restore db >/dev/null 2>&1; echo $?")
     print(sh("grep -h Error /var/lib/containers/storage/*-containers/*/userdata/*.log | grep -v tun | head -4"))
     print("expected: both give 0\ncame:    ", came)
