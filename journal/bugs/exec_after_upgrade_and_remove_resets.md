@@ -8,4 +8,7 @@
 
 **Fix.** It lists those of the last release too. Their mailboxes name the bell in the same place.
 
+**Since [the recall](../recall.md).** No agent hands bytes back, so such a program of 0.5.0 is reset again, at once. Keeping repair mode for that one upgrade was not worth it.
+The script now asks only for the bytes or a prompt reset at both ends.
+
 **Test.** `tests/bugs/migration/exec_after_upgrade_and_remove_resets.py`

@@ -19,6 +19,25 @@ ip netns add away && nearwire vm add away --netns /run/netns/away --address 10.0
 nearwire vm depart away --to elsewhere
 nearwire agent tcp --port 22 && nearwire agent budget 64MiB
 """
+# Keeps both directions full until its standard input ends, and checks every byte of the echo and its length.
+FLOOD = """
+import random, select, socket, sys, threading, time
+peer = socket.socket()
+while peer.connect_ex((sys.argv[1], 7000)):
+    time.sleep(0.05)
+sent, expected, lengths = random.Random(1), random.Random(1), [0, 0]
+def send():
+    while not select.select([0], [], [], 0)[0]:
+        peer.sendall(sent.randbytes(50000))
+        lengths[0] += 50000
+    peer.shutdown(socket.SHUT_WR)
+threading.Thread(target=send, daemon=True).start()
+while block := peer.recv(50000, socket.MSG_WAITALL):
+    assert block == expected.randbytes(50000)
+    lengths[1] += len(block)
+    time.sleep(0.001)
+assert lengths[0] == lengths[1] and select.select([0], [], [], 0)[0]
+"""
 
 
 def version_of(package):
@@ -39,9 +58,14 @@ def stored_in(status):
     return [[vm[key] for key in keys] for vm in status["vms"]], status["tcp_ports"], status["budget_bytes"]
 
 
-def start_talk(machine, port):
+def start_talk(machine, port, client=ASK):
     machine.start_in("db", ECHO.replace("7000", str(port)))
-    return machine.start_in("web", ASK.replace("7000", str(port)), "10.0.0.2", stdin=subprocess.PIPE)
+    return machine.start_in("web", client.replace("7000", str(port)), "10.0.0.2", stdin=subprocess.PIPE)
+
+
+def paths_to(machine, port):
+    listed = json.loads(machine.shell("nearwire ss --json").stdout)
+    return [each["path"] for each in listed if each["remote"].endswith(f":{port}")]
 
 
 def start_unread(machine):
@@ -88,8 +112,9 @@ def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
         machine.shell(f"{APT} {' '.join(libraries)}")
         install(earlier, "enable", "--now")
         machine.shell(NETWORK + CHOICES)
-        clients = [start_talk(machine, 7000)]
+        clients = [start_talk(machine, 7000), start_talk(machine, 7002, FLOOD)]
         machine.wait_for_ring_traffic()
+        wait_until(lambda: paths_to(machine, 7002) == ["shm"], "the flood's rings")
         reader, writer = start_unread(machine)
         before = status_of(machine)
 
@@ -98,8 +123,13 @@ def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
             refused = machine.shell("! /control/preinst upgrade 0.3.0 2>&1")
             assert "Install 0.4.0 first" in refused.stdout
 
+        if way == "source":
+            machine.shell("nearwire agent drain")
         install(BUILD, "reload")
+        if way == "source":
+            machine.shell("nearwire agent undrain")
         check_stored()
+        assert paths_to(machine, 7000) == paths_to(machine, 7002) == ["tcp"]
         machine.shell("nearwire doctor")
         clients.append(start_talk(machine, 7001))
         machine.wait_for_ring_traffic()

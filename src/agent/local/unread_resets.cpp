@@ -5,12 +5,15 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstddef>
+#include <cstring>
 
 #include "agent/processes/process.hpp"
+#include "protocol/wire/messages.hpp"
 #include "protocol/wire/unread_reset.hpp"
 #include "sockets/diag.hpp"
 
@@ -66,6 +69,16 @@ void flag_if_reset(int socket) {
   if (!has_error(socket)) set_option(socket, wire::kUnreadResetOption, 0);  // a holder has just taken it
 }
 
+// A guest of another version goes on calling, and cannot be told to let go. If the agent has hung up on its
+// messages, its end of the session has an error, on which CRIU fails.
+void clear_if_session(int socket) {
+  sockaddr_un peer{};
+  socklen_t size = sizeof peer;
+  if (getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sun_family == AF_UNIX &&
+      std::memcmp(peer.sun_path + 1, wire::kAgentAddress, sizeof wire::kAgentAddress) == 0)
+    static_cast<void>(socket_option<int>(socket, SO_ERROR));
+}
+
 }  // namespace
 
 pid_t flag_unread_resets(const std::set<pid_t>& processes) {
@@ -79,6 +92,7 @@ pid_t flag_unread_resets(const std::set<pid_t>& processes) {
       const base::Descriptor socket = lender.borrow(descriptor);
       const int protocol = socket_option<int>(socket.get(), SO_PROTOCOL);
       if (protocol == IPPROTO_TCP) flag_if_reset(socket.get());
+      if (protocol == 0) clear_if_session(socket.get());
       if (protocol == IPPROTO_TCP && holder == 0) holder = pid;
       if (protocol >= 0) seen.emplace(link);
     });

@@ -269,7 +269,10 @@ Socket* adopt_socket(int descriptor) {
   if (Socket* known = follow_if_known(descriptor, cookie)) return known;
   Socket* socket = follow_socket(descriptor, cookie, Holders::Start::kFromOutside);
   if (socket == nullptr) return nullptr;
-  if (state == static_cast<uint8_t>(TcpState::kClosed)) learn_own_name(*socket, descriptor);
+  if (state == static_cast<uint8_t>(TcpState::kClosed)) {
+    learn_own_name(*socket, descriptor);
+    if ((poll_now(descriptor, 0) & POLLERR) == 0) learn_of_relatives_error(*socket);
+  }
   if (state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
