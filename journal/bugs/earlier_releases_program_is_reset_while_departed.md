@@ -18,3 +18,5 @@ migration is worse than this reset, which 0.3.0 has too.
 **Test.** `tests/bugs/upgrades/earlier_releases_program_is_reset_while_departed.py`, which is expected to fail.
 
 That was with 0.3.0, which is no longer served. The script now runs with 0.4.0, where the bytes arrive.
+
+Since [the recall](../recall.md) no agent hands bytes back. The script now runs with 0.5.0 and a drain, and accepts a reset in place of the bytes, as the changelog says.

@@ -216,7 +216,7 @@ for _ in range(20):
 def test_programs_that_ignore_an_inherited_socket_pile_up_no_marks(make_lab):
     server = hold_unread(make_lab(1, 2), SPAWN_MANY)
     go_on(server)
-    assert len(set(server.finish().split()[-20:])) == 1
+    assert server.finish().split()[-20:] == ["0"] * 20
 
 
 # As a process with the same id left it, if it was killed in the middle of an exec. It names descriptor 1.

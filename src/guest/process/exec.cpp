@@ -23,6 +23,11 @@ namespace {
 // has a socket.
 constexpr int kBlock = 1024;
 
+// Each process has its own, so that the next guest can remove it while other holders execute too.
+wire::MarkField own_inherited_mark() {
+  return {wire::kInheritedMark.start + 2 * sys(SYS_getpid), 1};
+}
+
 template <typename Visit>
 void for_each_survivor(Visit visit) {
   const bool is_table_true = !in_vfork_child(front::this_thread());
@@ -94,21 +99,26 @@ class Departure {
   }
 
   // No slot is taken during an exec, so this process may come back to rings once it is alone again.
-  void part_with(int descriptor) {
+  bool hand_over_if_connection(int descriptor) {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed() || closes_at_exec(descriptor))
-      return;
+      return false;
     {
       const Locked locked(process_lock);
       pass_barrier_on(*socket);
       socket->holders.disown(socket->descriptor);
     }
     hand_over(*socket, patience_);
-    const bool has_guest = next_program_seems_to_have_guest();
+    return true;
+  }
+
+  // A SocketInUse may displace the descriptor by which the next program is to load the guest.
+  void part_with(int descriptor) {
+    if (!hand_over_if_connection(descriptor)) return;
     // A program with no guest would wait for this mark if it locked the socket.
-    has_guest ? static_cast<void>(set_lasting_mark(descriptor, wire::kInheritedMark))
-              : remove_lasting_marks(descriptor, wire::kInheritedMark);
+    if (!next_program_seems_to_have_guest()) return remove_lasting_marks(descriptor, wire::kInheritedMark);
+    set_lasting_mark(descriptor, own_inherited_mark());
   }
 
   const Call& call_;
@@ -127,6 +137,7 @@ bool is_socket(int descriptor) {
 // False if no guest has left the socket to this one.
 bool adopt_inherited(int descriptor) {
   if (!find_mark(descriptor, wire::kInheritedMark)) return false;
+  remove_lasting_marks(descriptor, own_inherited_mark());  // CRIU refuses a process with locks
   const bool sees_all_calls = front::catch_all_calls();
   Socket* socket = adopt_socket(descriptor);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);

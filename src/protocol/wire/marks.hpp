@@ -50,6 +50,7 @@ inline constexpr MarkField kWritingRingMark{kRingsMark.start, 1};
 inline constexpr MarkField kRingBytesMark{kRingsMark.start + kRingsMark.length, 1};
 inline constexpr MarkField kSlotMarks{kRingsMark.start, kRingsMark.length + kRingBytesMark.length};
 // Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.
+// That program removes the one whose number is twice its process id.
 inline constexpr MarkField kInheritedMark = mark_field(10);
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: CRIU needs `--file-locks` for a process that holds a connection alone, if it got that through `exec`, or once forked beside bytes that are still unread.
+# Fault: CRIU needs `--file-locks` for a process that holds a connection alone, if it got that through `fork` and `exec`, and the connection has not used rings since.
 # Harm: operations
 # Rank: 45
-# Why: Nearwire's locks on such a socket stay after the other holders have gone.
+# Why: A lock tells the parent that the socket was handed on, and stays after the parent has closed it.
 # Needs: debian-kernel
-"""A server talks on rings, and executes another program. CRIU refuses to dump that without `--file-locks`.
+"""A server talks on rings, and leaves the connection to a child that executes another program. CRIU refuses to dump that without `--file-locks`.
 
 `control` gives that option. `forked` has a child, which ends, beside unread bytes in place of the `exec`.
 """

@@ -11,6 +11,7 @@ c = door.accept()[0]; door.close()
 while c.recv(1) == b"?": c.send(b"!")
 if "inherited" in sys.argv:
     c.set_inheritable(True)
+    if os.fork(): c.close(); time.sleep(999)
     os.execv(sys.executable, [sys.executable, "-S", "-c", "import os, time; os.symlink('1', 'ready'); time.sleep(999)"])
 elif "forked" in sys.argv:
     c.send(b"+"); c.recv(1, socket.MSG_PEEK)
