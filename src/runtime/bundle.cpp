@@ -335,7 +335,8 @@ void Bundle::renew_launcher(int pid) const {
   const std::string prefix = mounted_prefix();
   const std::string launcher = prefix + kLauncher;
   std::error_code absent;
-  if (prefix.empty() || fs::hard_link_count(fmt::format("/proc/{}/root{}", pid, launcher), absent) != 0) return;
+  if (prefix.empty() || fs::hard_link_count(fmt::format("/proc/{}/root{}", pid, launcher), absent) != 0)
+    return;
   const auto check = [](int result) { return base::check(result, "cannot mount the upgraded launcher"); };
   const base::Descriptor mounts = base::open_file(fmt::format("/proc/{}/ns/mnt", pid), O_RDONLY);
   const base::Descriptor fresh(
