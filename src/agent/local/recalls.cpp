@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "agent/local/loans.hpp"
-#include "agent/processes/residents.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/recall.hpp"
 
@@ -153,7 +152,7 @@ Heirs heirs_in(ino_t netns) {
   return std::async(std::launch::deferred, [netns] {
     Residents residents(netns);
     residents.update();
-    return residents.tasks();
+    return residents;
   });
 }
 
@@ -190,14 +189,23 @@ void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<Slo
       end.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
     settle(socket, end, Scope::kSlot, {});  // an heir waits a moment for its peer's bytes
   };
-  const std::set<pid_t>& candidates = heirs.get();
-  with_own_descriptors([&] {
-    for (auto next = candidates.rbegin(); next != candidates.rend() && !ends.empty(); ++next) {
+  Residents candidates = heirs.get();
+  std::set<pid_t> asked;
+  const auto ask_newcomers = [&] {
+    for (auto next = candidates.tasks().rbegin(); next != candidates.tasks().rend() && !ends.empty();
+         ++next) {
+      if (!asked.insert(*next).second) continue;
       const Lender lender(*next);
       std::erase_if(ends, [&](const SlotEnd& end) {
         return with_loan(lender, end, [&](int socket) { take_over(socket, end); }) == Loan::kMade;
       });
     }
+  };
+  // An heir may leave the socket to a child of its own meanwhile, as a daemon does.
+  with_own_descriptors([&] {
+    constexpr int kMostRounds = 8;
+    ask_newcomers();
+    for (int round = 0; round < kMostRounds && !ends.empty() && candidates.update(); ++round) ask_newcomers();
   });
 }
 

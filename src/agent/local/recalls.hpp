@@ -3,11 +3,10 @@
 #pragma once
 
 #include <future>
-#include <set>
 #include <vector>
 
 #include "agent/channels/slot_end.hpp"
-#include "agent/processes/process.hpp"
+#include "agent/processes/residents.hpp"
 
 namespace nearwire::agent {
 
@@ -17,7 +16,7 @@ enum class Scope { kSlot, kChannel };
 
 // The processes in a VM that may have inherited the sockets of one that has ended. The first to ask for them
 // makes the search.
-using Heirs = std::shared_future<std::set<pid_t>>;
+using Heirs = std::shared_future<Residents>;
 Heirs heirs_in(ino_t netns);
 
 // Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the

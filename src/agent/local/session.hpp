@@ -9,7 +9,7 @@
 #include "agent/local/pager.hpp"
 #include "agent/local/requests.hpp"
 #include "agent/local/site.hpp"
-#include "agent/processes/process.hpp"
+#include "agent/processes/residents.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::agent {
@@ -72,8 +72,8 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
     return read_socket_records(mailbox_file_.get(), count);
   }
 
-  bool is_group_named = false;                // to the broker
-  std::shared_future<std::set<pid_t>> heirs;  // one search serves all its channels (recalls.hpp)
+  bool is_group_named = false;          // to the broker
+  std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
 
  private:
   static constexpr uint8_t kFullUrgency = 2;
