@@ -34,6 +34,8 @@ Under [the backstop](../backstop.md), `pidfd_getfd` is refused, so only a BPF pr
 
 **A late reset.** Bytes that a map sends during a run now [end the connection](../unannounced-bytes.md). In the first case the reader gets `ECONNRESET` and no wrong byte, where TCP gives "ab".
 
-**What is left to try.** We know of nothing. Bytes that have entered a ring pass every program of the map, so only a question before each write, at both ends, could be in time. An idle end asks none.
+**The recall.** [It has cured the second case](late_map_forwards_nothing.md). It cannot cure the first, since the reader may have taken the overtaking bytes before anybody could recall them.
+
+**What is left to try.** We know of nothing. Only a question before each write could be in time.
 
 **Test.** `tests/bugs/networks/late_map_sends_bytes_round_ring.py`, an expected failure.

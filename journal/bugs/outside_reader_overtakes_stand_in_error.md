@@ -26,6 +26,10 @@ copied a byte, whatever its flags, and `splice`, `sendmmsg` and io_uring end in 
 | End the write short | Programs count on a blocking write being whole, and [lose bytes](hand_back_cuts_blocking_write_short.md) |
 | A socket filter that drops resets during a step | It replaces the program's own, a killed writer leaves it there, and it stops no timeout |
 
+**Attempt.** A write that has no later step cannot take the error late. So [we built](../alternatives/long-write-in-one-call.patch) the rule that a blocking write which its ring cannot take at once is the program's own call.
+The script's reader then got the error. But every write that is larger than the ring's present limit went over TCP, and so that limit never grew: in `test_a_burst_after_a_rest_takes_the_ring`, rings carried 8 bytes of 480,040.
+A write that finds the pool empty would still go in steps. It is not in the product.
+
 **What plain TCP does.** A reset met a writer 100 times in each way. After a `sendall`, a second holder read an end of file every time. After a single
 `send` that returned short, it read the error every time. So no reader can count on the error, since the writer's next call takes it. The difference that is left needs
 a writer that ignores a short count, and is a matter of compatibility: the writer has had that count, and its next call gets the error.

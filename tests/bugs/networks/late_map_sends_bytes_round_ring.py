@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A BPF socket map takes a socket that is already on rings. If it sends bytes by that socket, the connection is reset, and a busy reader can first get ring bytes that have overtaken them. A map that forwards what arrives gets nothing until the socket's next call.
+# Fault: A BPF socket map takes a socket that is already on rings. If it sends bytes by that socket, the connection is reset, and a busy reader can first get ring bytes that have overtaken them.
 # Harm: bytes
 # Rank: 78
 # Tries: 30
@@ -40,13 +40,4 @@ def is_overtaken():
     return heard != "ab"
 
 
-def is_never_forwarded():
-    (outlet, reader), (writer, inlet) = connection(False), connection(True)
-    foreign = ForeignMap("forward_on_arrival")
-    foreign.add(outlet, OUTLET), foreign.add(inlet)
-    writer("c.send(b'a')")
-    print("sent 'a' to the proxy, and there came", repr(heard := heard_by(reader)))
-    return heard != "a"
-
-
-run(lambda: is_overtaken() | is_never_forwarded())
+run(is_overtaken)
