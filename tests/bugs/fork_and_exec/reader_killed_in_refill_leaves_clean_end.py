@@ -8,6 +8,7 @@ In `control` the client is killed after its close.
 """
 
 import itertools
+import json
 import os
 
 import tracing
