@@ -116,7 +116,9 @@ bool end_other_holders_rings(Socket& socket) {
         rouse_holder(holder->process);
     }
     if (!holder && socket.holders.has_relatives() && !find_mark(descriptor, wire::kRecallMark) &&
-        !is_holder_between_marks(descriptor) && (!has_agent || patience.spent() > kAgentsSearch))
+        !is_holder_between_marks(descriptor) &&
+        (!has_agent || patience.spent() > kAgentsSearch ||
+         (may_write && queued_bytes(descriptor, FIONREAD) > 0)))
       return take_over_from_dead_holder(socket, request), true;
     if (patience.nap()) continue;
     if (!find_mark(descriptor, wire::kRecallMark)) return false;

@@ -35,7 +35,9 @@ constexpr int64_t kTimeToWake = 50 * kMicrosecond;
 // The bytes go nowhere, as they would on TCP.
 long write_to_closed_peer(Socket& socket, Transfer& transfer) {
   const long count = transfer.discard();
-  if (count > 0) note_write_to_closed_peer(socket);
+  if (count <= 0) return count;
+  note_write_to_closed_peer(socket);
+  post_news(socket, SocketNews::kHasBytes);  // for the edge of the reset that they would draw
   return count;
 }
 

@@ -14,6 +14,7 @@
 #include "guest/socket/changing_hands.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/socket/transfer.hpp"
 
 namespace nearwire::guest {
@@ -165,7 +166,9 @@ bool pin_for_splice(Socket& socket, long pipe, int wrong_mode, unsigned flags) {
     bar_from_rings(socket, wire::Reason::kSpliced);
     begin_session();  // or the agent could not say why
   }
-  if (wrong_mode == O_RDONLY) give_to_kernel(socket);  // a send recalls its own ring
+  if (wrong_mode != O_RDONLY) return true;  // a send recalls its own ring
+  give_to_kernel(socket);
+  if (const Locked locked(process_lock); socket.slot.load() != nullptr) refill_between_calls(socket);
   return true;
 }
 

@@ -345,6 +345,7 @@ void review_watches_locked(Socket& socket) {
 }
 
 void repeat_edge(Socket& socket) {
+  if (socket.has(Fact::kPeerHasClosed)) for_each_watch(socket, have_kernel_raise_edge);
   if (socket.watches == nullptr || !has_buffered(socket)) return;
   const Locked watched(socket.watches_lock);
   spread(socket, News::kEdge);
