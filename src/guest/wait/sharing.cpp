@@ -177,6 +177,12 @@ void visit_sockets(File& file) {
   if (socket_visitor != nullptr) socket_visitor(file);
 }
 
+// Another user may have had its bytes recalled and taken their event, before the agent's notice has come.
+void settle_if_sealed(File& file) {
+  if (file.kind == File::Kind::kEpoll) return for_each_target(as_set(file), true, settle_if_sealed);
+  if (auto& socket = static_cast<Socket&>(file); slot_is_spent(socket)) settle(socket);
+}
+
 // Shuts the rings of the set's sockets, and gives `visit` those that the guest reported.
 void close_rings(EpollSet& set, void (*visit)(File&)) {
   set.sharing.has_company_until = 0;
@@ -270,6 +276,7 @@ void use_shared_set(EpollSet& set) {
     if (set.sharing.joined_as == 0) join(set);
     set.sharing.joins_seen = set.shared->joins.load();
     set.sharing.has_company_until = 0;
+    if (set.guests_watches > 0) for_each_target(set, true, settle_if_sealed);
     if (set.guests_watches > 0 && has_other_user(set)) close_rings(set, nullptr);
     choose_path(set);
     listen_for_seals();
