@@ -77,6 +77,28 @@ json state_after_restore(const Arguments& call, const RealRuntime& runtime) {
   return pid != 0 ? json{{"pid", pid}, {"bundle", call.option("bundle", "b", ".")}} : runtime.state_of(call);
 }
 
+// Engines pause a container so that its files match its dump, and they copy those afterwards. Its programs
+// must run for a moment to let go of their channels.
+class Thaw {
+ public:
+  Thaw(const Arguments& call, const RealRuntime& runtime) : call_(call), runtime_(runtime) { ask("resume"); }
+  ~Thaw() {
+    attempt(call_, [this] { ask("pause"); });
+  }
+  Thaw(const Thaw&) = delete;
+  Thaw& operator=(const Thaw&) = delete;
+
+ private:
+  void ask(const char* verb) const {
+    std::vector<std::string> words = call_.before_verb;
+    words.insert(words.end(), {verb, call_.container});
+    if (runtime_.run(words) != 0) base::fail("cannot {} it", verb);
+  }
+
+  const Arguments& call_;
+  const RealRuntime& runtime_;
+};
+
 class Restore {
  public:
   Restore(Arguments& call, const RealRuntime& runtime, bool is_wanted)
@@ -195,9 +217,16 @@ int checkpoint(Arguments& call, const RealRuntime& runtime) {
   attempt(call, [&] {
     mark = control::mark_runtime_at_work(vm.at("container"));
     // A VM that is not the container's stays here, so nobody need wait for it.
-    const Checkpoint made = control::prepare_checkpoint(
-        agent(), vm, images, is_enrolled || is_vms_process ? limit : std::chrono::seconds());
+    const auto prepare = [&] {
+      return control::prepare_checkpoint(agent(), vm, images,
+                                         is_enrolled || is_vms_process ? limit : std::chrono::seconds());
+    };
+    Checkpoint made = prepare();
     is_heard = true;
+    if (!made.still_tied.empty() && state.at("status") == "paused") {
+      const Thaw thaw(call, runtime);
+      made = prepare();
+    }
     allow_nearwires_locks(call, made);
     control::expect_detached(made.still_tied);
   });

@@ -18,7 +18,7 @@ add_pytest(containers.chart_script test_chart_script.py PROCESSORS 1)
 add_pytest(containers.kubernetes test_kubernetes.py PROCESSORS 2 TIMEOUT 900)
 add_fixture(kubernetes "import cluster\ncluster.conda_program('kubelet', *cluster.PACKAGES)")
 foreach(selection another_build late_runtime plugin runs_on time_limit runc_alone bare_criu sleeper the_lab
-        pre_dumps relatives partners_move younger_machine)
+        pre_dumps relatives partners_move younger_machine paused containerd)
   add_pytest(containers.moves.${selection} test_moves.py SELECT ${selection} TIMEOUT 1500)
   give_own_cores(2 containers.moves.${selection})
 endforeach()

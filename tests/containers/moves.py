@@ -6,12 +6,14 @@ import re
 import time
 
 import pytest
+import test_containerd
 from container_host import PATIENCE, RUNTIME
 from harness import BUILD, NEARWIRE, TEST_BIN, wait_until
 from two_hosts import ADDRESSES, CONNECTIONS, HERE, PYTHON, SERVER, TALKER, TwoHosts
 
 # A VM that went missing in a migration used to be given up after 1.5 s.
 LONG_MOVE = 4
+QUIETLY = "</dev/null >/dev/null 2>&1"
 # It sleeps on unread bytes and a reset, in a call that any handler would end, with all signals but one
 # blocked.
 SLEEPER = f"""import ctypes, os, signal, socket, sys, time
@@ -146,9 +148,10 @@ def add_namespace(host, name):
             ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
 
 
-def test_runc_alone_moves_a_container_and_restores_it_in_the_foreground(site):
+def start_by_runc(site, clients_host):
+    """Returns the beginning of a command to the runtime."""
     bundle = site.folder / "bundle"
-    source, target = site.hosts
+    source = site.hosts[0]
     source.sh(f"mkdir -p {bundle}/rootfs/tmp; cd {bundle}; runc spec; ln -s usr/lib usr/lib64 rootfs")
     config = json.loads((bundle / "config.json").read_text())
     config["process"] |= {"terminal": False, "args": [*map(str, TALKER), "serve"]}
@@ -159,18 +162,41 @@ def test_runc_alone_moves_a_container_and_restores_it_in_the_foreground(site):
     [network] = [each for each in config["linux"]["namespaces"] if each["type"] == "network"]
     network["path"] = "/run/netns/server"
     (bundle / "config.json").write_text(json.dumps(config))
-    runc, quietly = f"cd {bundle}; {RUNTIME}", "</dev/null >/dev/null 2>&1"
+    runc = f"cd {bundle}; {RUNTIME}"
     add_namespace(source, "server")
-    source.sh(f"ip link set server master lan; {runc} create server {quietly}; {runc} start server")
-    start_bare(site, "client", *TALKER, "echo", SERVER, site.shared, host=target)
-    site.expect_answers()
+    source.sh(f"ip link set server master lan; {runc} create server {QUIETLY}; {runc} start server")
+    start_bare(site, "client", *TALKER, "echo", SERVER, site.shared, host=clients_host)
+    site.where["server"] = source
+    return runc
 
+
+def move_by_runc(site, runc):
+    source, target = site.hosts
     source.sh(f"{runc} checkpoint --tcp-established server; ip link del server")
     add_namespace(target, "server")
     target.sh("ip link set server master lan")
-    target.start("sh", "-c", f"{runc} restore --tcp-established server {quietly}")
+    target.start("sh", "-c", f"{runc} restore --tcp-established server {QUIETLY}")
     site.where["server"] = target
+
+
+def test_runc_alone_moves_a_container_and_restores_it_in_the_foreground(site):
+    runc = start_by_runc(site, site.hosts[1])
+    site.expect_answers()
+    move_by_runc(site, runc)
     site.expect_rings()
+
+
+def test_a_paused_container_stays_so_after_a_backup_and_can_be_moved(site):
+    source = site.hosts[0]
+    runc = start_by_runc(site, source)
+    site.expect_rings()
+    source.sh(f"{runc} pause server; {runc} checkpoint --tcp-established --leave-running server")
+    assert json.loads(source.sh(f"{runc} state server"))["status"] == "paused"
+    source.sh(f"{runc} resume server")
+    site.expect_rings()
+    source.sh(f"{runc} pause server")
+    move_by_runc(site, runc)
+    site.expect_answers()
 
 
 def description(name, pid):
@@ -283,3 +309,15 @@ def test_the_lab_moves_a_vm_by_criu(make_lab):
     moved = lab.totals()["shm_bytes"]
     wait_until(lambda: lab.totals()["shm_bytes"] > moved + 10**6, "checked bytes on rings", PATIENCE)
     assert sockets_inode() != before
+
+
+def test_containerd_checkpoints_a_container_on_rings(host):
+    host.start_agent()
+    test_containerd.start_containerd(host, [test_containerd.BRIDGE])
+    test_containerd.start(host, "server", "go").wait_for_output("listening", timeout=PATIENCE)
+    client = test_containerd.start(host, "client", "glibc", host.vms()["server"])
+    host.expect_rings("server", "client", timeout=PATIENCE)
+    host.write("/etc/criu/runc.conf", "tcp-established\n")  # ctr has no option for that
+    host.run("ctr", "task", "checkpoint", "server")
+    host.expect_rings("server", "client", timeout=PATIENCE)
+    client.assert_running()
