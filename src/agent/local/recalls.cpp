@@ -48,7 +48,9 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
 
   void reset() const {
     const sockaddr nowhere{AF_UNSPEC, {}};
-    if (connect(socket_, &nowhere, sizeof nowhere) == 0) shutdown(socket_, SHUT_RDWR);
+    if (connect(socket_, &nowhere, sizeof nowhere) != 0)
+      writer_.always_resets.store(channel::End::kFinIsReset);
+    shutdown(socket_, SHUT_RDWR);
   }
 
   // The last step before the run is over, when the guest looks for an error.

@@ -70,6 +70,7 @@ void let_go_of_slot(Socket& socket) {
 
 // With both turns.
 void leave_slot(Socket& socket) {
+  learn_of_reset_by_fin(socket);
   if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) take_reset_for_fin(socket);
   // A process that has let go of its host has removed the marks, and these would be a relative's.
   pass_recalled(socket);
@@ -118,6 +119,7 @@ bool will_reset_on_close(const Socket& socket) {
 }
 
 void drain(Socket& socket) {
+  learn_of_reset_by_fin(socket);
   if (!try_to_end_run(socket)) return;
   if (needs_slot(socket)) return show_progress_to_holders(socket);
   const TurnsIfFree turns(socket);

@@ -25,6 +25,8 @@ void put_linger_back(int descriptor, const linger& programs);
 // Drops the connection with a reset. Every holder then reads an error, and never a clean end, even one
 // outside Nearwire.
 void reset_connection(Socket& socket, int descriptor);
+// With a slot. Holds the error of a peer that could not send its reset (End::kFinIsReset).
+void learn_of_reset_by_fin(Socket& socket);
 
 // Puts an unconnected socket, which fails every call, in a descriptor's place. The connection's other holders
 // lose nothing.

@@ -44,6 +44,10 @@ struct RunWord {
 
 // A flag is set if it is not 0.
 struct End {
+  // For `always_resets`. The kernel refuses to disconnect a socket that has its TLS layer, so a party that
+  // must reset one can only send a FIN. It stores this first, and the peer's guest gives the error.
+  static constexpr uint8_t kFinIsReset = 2;
+
   Atomic<Hold> hold;
   Atomic<uint8_t> run_word;
   // Agent: it has the socket for a moment. It sets this and then looks for Hold::kLeft, and a guest that
