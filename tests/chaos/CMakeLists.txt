@@ -29,3 +29,6 @@ add_pytest(chaos.hands test_hands.py)
 add_pytest(chaos.second_errors test_second_errors.py)
 add_pytest(chaos.passed_copies test_passed_copies.py)
 add_pytest(chaos.claimed_wakes test_claimed_wakes.py)
+
+add_executable(mortal_end mortal_end.cpp)
+add_pytest(chaos.mortals test_mortals.py PROCESSORS 2)
