@@ -24,6 +24,8 @@ ACTS = "nothing exit close lend idle exec outside pass ask splice abort die die_
 KILLS = ACTS[-3:]
 CHANGES = sum(1 << ACTS.index(act) for act in "exit close lend exec outside pass ask splice".split())
 CLOSED, END_OF_FILE, WRONG_BYTE, GAVE_UP, ABORTED = -1, -2, -3, -4, -5
+RESETS = [errno.ECONNRESET, errno.EPIPE]
+AFTER_KILL = [*RESETS, errno.ENOTCONN]  # a next holder can get that in place of a killed writer's bytes
 HEAD, PATTERN = struct.Struct("4q"), 2 << 20
 PERIOD = 1_000_003
 End = collections.namedtuple(
@@ -43,7 +45,7 @@ def breach(own, peer):
         return "a clean end of a stream that an error cut short"
     if own.ending == END_OF_FILE and peer.ending != CLOSED and not was_killed:
         return "a clean end that nobody sent"
-    if own.ending > 0 and not ((was_killed or peer.ending == ABORTED) and own.ending in (errno.ECONNRESET, errno.EPIPE)):
+    if own.ending > 0 and own.ending not in (AFTER_KILL if was_killed else RESETS * (peer.ending == ABORTED)):
         return f"a needless {errno.errorcode[own.ending]}"
     if not own.is_gone:
         return "a call that never returns"
@@ -141,7 +143,7 @@ def judge(pairs):
         if promise := breach(own, peer):
             breaches[promise].append(f"  {number}: {show(own)}\n    {show(peer)}")
     for promise, cases in breaches.items():
-        print(f"{len(cases)} times {promise}", *cases[:20], sep="\n")
+        print(f"{len(cases)} times {promise}", *cases[:8], sep="\n")
     assert not list(breaches)
 
 
