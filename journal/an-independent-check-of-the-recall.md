@@ -20,6 +20,7 @@ one error stand for a killed writer's unread bytes, and it added calls that take
 | [A close on bytes that were seen and then recalled sends a FIN](bugs/close_on_recalled_bytes_reads_as_clean_end.md) | An outside soak, once in 20,394 ends |
 | [A close that resets drops the bytes that it has just recalled](bugs/reset_on_close_drops_acknowledged_bytes.md) | Reading. It showed only on a link of 100 Mbit/s, and not on one of 1 Gbit/s |
 | [A reader that is killed in a refill leaves a clean end](bugs/reader_killed_in_refill_leaves_clean_end.md) | Reading the cure of another fault, and then a kill at each system call |
+| [A read gives fewer bytes than a peek has shown](bugs/read_gives_less_than_peek_showed.md) | The outside soak, once in 17,160 ends |
 
 These guesses were wrong:
 
@@ -36,18 +37,20 @@ The same judge passes plain TCP.
 
 | Promise | Check | Result |
 |---|---|---|
-| Every byte arrives once and in order | Each read is compared with what the peer wrote there | RESULT_BYTES |
-| No silent truncation | An end of file needs every byte that a write had confirmed, and a peer that closed or was killed | RESULT_EOF |
+| Every byte arrives once and in order | Each read is compared with what the peer wrote there | No wrong byte in any run |
+| No silent truncation | An end of file needs every byte that a write had confirmed, and a peer that closed or was killed | About one conversation in 400 with kills broke it at first. None of 64,000 did after the first cures |
 | A migration or an absent agent costs no connection | An error needs a killed or aborting peer | None without one |
 | No call blocks for ever | Every end is gone within 60 s | No hang |
-| Programs see TCP's errors | Counted, and not judged: resets for the peers of killed ends that had read everything | RESULT_RESETS |
-| A crash gives an error within 2 s | The outside soak | RESULT_CRASH |
+| Programs see TCP's errors | Counted, and not judged: resets for the peers of killed ends that had read everything | None of about 2,500 for a peer that kept its socket. For one that changed hands or spliced, 19% at first and 5% with [the refill](bugs/killed_writers_bytes_miss_next_holder.md). TCP had none |
+| A crash gives an error within 2 s | The outside soak | The median was 0.2 s. Of about 1,300 errors, eight took up to 2.7 s, each while the agent was frozen |
 | A VM leaves with 256 KB in a ring | `migration.full_rings`: both directions, full send buffers, stopped programs, and an agent killed before, at and after its send | All 14 cases pass |
 | The main job stays on rings | `nearwire demo`, and Redis through a save | The shop had 100% of its bytes on rings while its VMs were together, and 95% with one away. Redis sent 13 MB beside two saves, and none by TCP |
 
 A first version put 16% of its bytes on rings, since a new channel has no room for a burst. A third of the conversations now rehearse each burst, and about half of all bytes use rings.
 
-RESULT_SOAK
+The outside soak has threads, epoll and Go, and 16 kinds of fault. Its first runs had no wrong byte, and 150 needless resets of [a killed parent's child](bugs/childs_reset_reads_as_killed_parents_end.md).
+Those went once the agent recalled from the child's socket. It still resets connections in a partition of over 1.4 s, as the manual says. Twice a reader stood still for about a second
+while an agent was away, and we did not trace either. Its program that changes hands also ran against musl, with 9,499 changes and one reset, of a killed parent's child just after the agent's kill. Rings carried 1% of those bytes.
 
 ## The ported tests
 
@@ -67,9 +70,8 @@ Two rely on it by design. `exec_beside_writer_leaves_abortive_linger` and `exit_
 | Every script that needs bytes in a ring | It failed if a busy machine let the agent recall them first. That now counts as a missed moment, and 15 in a row still fail |
 | Those whose writer now waits in a call | Weaker, as [their list](recall-tests-of-sockets.md) says. An open bug has the idle writer |
 | `keepalive_ends_request_to_paused_peer` | Accepted. A recalled request is one that was sent a moment later, which TCP allows |
-| `test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes` | Weaker, and left so. Its rings are empty when it measures, so it shows only that their pages are not the reader's |
+| `test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes` | Weaker, since its rings were empty when it measured. It now needs a whole mebibyte in a ring |
 | `Adoption.ARequestForARecallThatWasLostIsMadeUpFor` | Its run is empty, so it checks the linger and no bytes. Left so |
 | The tests of repair mode, notes and refills of a queue | Rightly deleted with their subject |
 | The rest | As strict as before, or expected failures with an open bug |
 
-RESULT_LATER

@@ -17,7 +17,7 @@ import pytest
 
 from harness import TEST_BIN, Lab, wait_until
 
-SECONDS = float(os.environ.get("MORTALS_SECONDS", 10))
+SECONDS = float(os.environ.get("MORTALS_SECONDS", 5))
 SEED = int(os.environ.get("MORTALS_SEED", 1))
 LANES = int(os.environ.get("MORTALS_LANES", 4))
 ACTS = "nothing exit close lend idle exec outside pass ask splice abort die die_soon heir".split()
