@@ -16,7 +16,7 @@ one error stand for a killed writer's unread bytes, and it added calls that take
 | [A splice skips a ring whose writer was killed in its recall](bugs/splice_skips_bytes_of_writer_killed_in_recall.md) | Reading |
 | [A child's reset reads as its killed parent's clean end](bugs/childs_reset_reads_as_killed_parents_end.md). It had been listed as a needless reset | Reading |
 | [A parent's close undoes its child's `SO_LINGER`](bugs/parents_close_undoes_childs_linger.md) | Reading |
-| [The agent's recall takes the error from a child](bugs/agents_recall_takes_reset_from_child.md) | The record, once in 3,400 conversations under faults |
+| [The agent's recall takes the error from a child](bugs/agents_recall_takes_reset_from_child.md) | Reading, after one false end in the record that no other cause explained |
 | [A close on bytes that were seen and then recalled sends a FIN](bugs/close_on_recalled_bytes_reads_as_clean_end.md) | An outside soak, once in 20,394 ends |
 | [A close that resets drops the bytes that it has just recalled](bugs/reset_on_close_drops_acknowledged_bytes.md) | Reading. It showed only on a link of 100 Mbit/s, and not on one of 1 Gbit/s |
 | [A reader that is killed in a refill leaves a clean end](bugs/reader_killed_in_refill_leaves_clean_end.md) | Reading the cure of another fault, and then a kill at each system call |
@@ -38,18 +38,18 @@ The same judge passes plain TCP.
 | Promise | Check | Result |
 |---|---|---|
 | Every byte arrives once and in order | Each read is compared with what the peer wrote there | No wrong byte in any run |
-| No silent truncation | An end of file needs every byte that a write had confirmed, and a peer that closed or was killed | About one conversation in 400 with kills broke it at first. None of 64,000 did after the first cures |
+| No silent truncation | An end of file needs every byte that a write had confirmed, and a peer that closed or was killed | In runs with kills, 23 of 12,700 conversations broke it at first. None of 55,000 did after the first cures |
 | A migration or an absent agent costs no connection | An error needs a killed or aborting peer | None without one |
 | No call blocks for ever | Every end is gone within 60 s | No hang |
-| Programs see TCP's errors | Counted, and not judged: resets for the peers of killed ends that had read everything | None of about 2,500 for a peer that kept its socket. For one that changed hands or spliced, 19% at first and 5% with [the refill](bugs/killed_writers_bytes_miss_next_holder.md). TCP had none |
+| Programs see TCP's errors | Counted, and not judged: resets for the peers of killed ends that had read everything | None of about 2,800 for a peer that kept its socket. For one that changed hands or spliced, 19% at first and 5% with [the refill](bugs/killed_writers_bytes_miss_next_holder.md). TCP had none |
 | A crash gives an error within 2 s | The outside soak | The median was 0.2 s. Of about 1,300 errors, eight took up to 2.7 s, each while the agent was frozen |
 | A VM leaves with 256 KB in a ring | `migration.full_rings`: both directions, full send buffers, stopped programs, and an agent killed before, at and after its send | All 14 cases pass |
 | The main job stays on rings | `nearwire demo`, and Redis through a save | The shop had 100% of its bytes on rings while its VMs were together, and 95% with one away. Redis sent 13 MB beside two saves, and none by TCP |
 
 A first version put 16% of its bytes on rings, since a new channel has no room for a burst. A third of the conversations now rehearse each burst, and about half of all bytes use rings.
 
-The outside soak has threads, epoll and Go, and 16 kinds of fault. Its first runs had no wrong byte, and 150 needless resets of [a killed parent's child](bugs/childs_reset_reads_as_killed_parents_end.md).
-Those went once the agent recalled from the child's socket. It still resets connections in a partition of over 1.4 s, as the manual says. Twice a reader stood still for about a second
+The outside soak has threads, epoll and Go, and 16 kinds of fault. Its first runs had no wrong byte, and 149 needless resets of [a killed parent's child](bugs/childs_reset_reads_as_killed_parents_end.md).
+Those went once the agent recalled from the child's socket, and the child waited for an agent's successor. It still resets connections in a partition of over 1.4 s, as the manual says. Twice a reader stood still for about a second
 while an agent was away, and we did not trace either. Its program that changes hands also ran against musl, with 9,499 changes and one reset, of a killed parent's child just after the agent's kill. Rings carried 1% of those bytes.
 
 ## The ported tests
