@@ -11,7 +11,7 @@ import os
 import signal
 import time
 
-from rig.box import CONTROL, run, until
+from rig.box import CONTROL, until
 from scenarios.numbered_pair import Pair, main
 
 
@@ -25,9 +25,7 @@ def case(host):
     until(lambda: pair.noted("read") != before, "more lines", 60)
     has_rings = until(pair.is_on_rings, "rings", 10, fatal=False)
     print("expected: rings\ncame:    ", has_rings, {vm["name"]: vm["state"] for vm in host.ask("vm", "list")})
-    pid = run("podman", "inspect", "--format={{.State.Pid}}", "sender").stdout.strip()
-    run("nsenter", "--net", f"--target={pid}", "ip", "link", "set", "eth0", "down")  # so that no FIN gets out
-    run("podman", "rm", "--force", "--time=0", "sender")
+    pair.crash_sender()
     end = until(lambda: pair.noted("reader"), "an error", 20, fatal=False)
     print("expected: ConnectionResetError after the sender's crash\ncame:    ", end or "nothing in 20 s")
     return bool(has_rings) and end == "ConnectionResetError"

@@ -7,7 +7,7 @@ give its partner an error.
 In `control` the agent restarts after the checkpoint.
 """
 
-from rig.box import CONTROL, run, until
+from rig.box import CONTROL, until
 from rig.verdict import need
 from scenarios.numbered_pair import Pair, main
 
@@ -23,9 +23,7 @@ def case(host):
     host.start_agent()
     has_rings = until(pair.is_on_rings, "rings", 20, fatal=False)
     print("expected: rings\ncame:    ", has_rings, {vm["name"]: vm["state"] for vm in host.ask("vm", "list")})
-    pid = run("podman", "inspect", "--format={{.State.Pid}}", "sender").stdout.strip()
-    run("nsenter", "--net", f"--target={pid}", "ip", "link", "set", "eth0", "down")  # so that no FIN gets out
-    run("podman", "rm", "--force", "--time=0", "sender")
+    pair.crash_sender()
     end = until(lambda: pair.noted("reader"), "an error", 20, fatal=False)
     print("expected: ConnectionResetError after the sender's crash\ncame:    ", end or "nothing in 20 s")
     return bool(has_rings) and end == "ConnectionResetError"

@@ -26,7 +26,12 @@ listener = socket.create_server(("", 7000)); note("listening", 1)
 expected = 0
 def lines(peer, rest=b""):
     events = select.epoll(); events.register(peer, select.EPOLLIN); peer.setblocking(False)
-    while events.poll() and (more := peer.recv(65536)):
+    while events.poll():
+        try: more = peer.recv(65536)
+        except BlockingIOError:
+            if os.path.exists("/shared/cut"): continue  # see readable_bytes_vanish_with_the_link
+            raise
+        if not more: return
         *whole, rest = (rest + more).split(b"\\n"); yield from whole
 try:
     for line in lines(peer := listener.accept()[0]):
@@ -88,6 +93,12 @@ class Pair:
         file.touch() if on else file.unlink()
         if on:
             until(lambda: self.noted("hushed") == self.noted("read"), "the sender's pause", 100)
+
+    def crash_sender(self):
+        (self.host.shared / "cut").touch()
+        pid = run("podman", "inspect", "--format={{.State.Pid}}", "sender").stdout.strip()
+        run("nsenter", "--net", f"--target={pid}", "ip", "link", "set", "eth0", "down")  # so that no FIN gets out
+        run("podman", "rm", "--force", "--time=0", "sender")
 
     def finish(self, seconds=60):
         """Has the sender close, and returns the notes."""
