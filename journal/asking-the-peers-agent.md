@@ -106,3 +106,13 @@ In 820382 and 33001515 a host stops answering behind a sudden queue, and the jud
 the two apart. In 903575 the judge's agent restarts and is cut off while the VM that it seeks is behind a queue. In 602333 a frozen agent dates a death late, and the
 next owner is behind a queue on a host whose agent is cut off. Two more with `--lives` and three hosts are open: 305178, where an agent restarts while an unannounced VM is paused,
 and 403951, where a death is dated late and the next owner is registered late behind a queue.
+
+## A review of 120,000 connections
+
+A new worker asks about every silent socket. A reload took 0.5 s of CPU time with 12,000 idle connections on a host, and 19 and 26 s with 120,000, in two runs on a busy machine.
+Over half of that was reading sequence numbers, far more often than there were sockets.
+
+A query was repeated after 190 ms, when a batch of that size had hardly been sent. So each repeat queued behind the last, and listed the VM's sockets again. And a VM's queue dropped all beyond 65,536, half of one review's replies.
+A review's repeat now waits 50 µs longer for each socket that was listed, and the queue takes four times as many. We made both changes together. A socket in doubt is asked as often as before.
+
+The reload then took 8.2 and 13.2 s in two runs, which is 16 and 22 times the smaller host's. A third of that is the kernel's search for each socket. We take the rest of the excess to be cache misses, and have not shown that.

@@ -335,5 +335,26 @@ TEST(Ipvs, ItsTableGivesEachConnectionsBackend) {
   EXPECT_TRUE(sockets::parse_ipvs_connections(table) == expected);
 }
 
+TEST(Review, RepeatsNoQueryBeforeAllCouldHaveBeenAnswered) {
+  constexpr size_t kSockets = 100'000;
+  constexpr Time kBegan = 1000s;
+  SocketListing listing{};
+  for (uint64_t cookie = 1; cookie <= kSockets; ++cookie)
+    listing.sockets.push_back(
+        {.flow = {}, .cookie = cookie, .peer = Address::parse("10.0.0.2"), .heard = 1s});
+  SweepPlanner planner;
+  planner.query_all(kBegan);
+  const auto queries_until = [&](Time end) {
+    size_t count = 0;
+    while ((listing.began = planner.next_sweep()) < end) {
+      const auto consult = [](const Address&, Time) { return Ruling{.has_agent = true}; };
+      count += planner.sweep(planner.due(listing.began), listing, consult, listing.began).queries.size();
+    }
+    return count;
+  };
+  EXPECT_EQ(queries_until(kBegan + 3s), kSockets);
+  EXPECT_EQ(queries_until(kBegan + 6s), kSockets) << "a lost one is still repeated";
+}
+
 }  // namespace
 }  // namespace nearwire::fleet

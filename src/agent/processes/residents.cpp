@@ -74,6 +74,23 @@ Residents::Residents(ino_t netns, const ProcessListing& listing)
   }
 }
 
+// The listing is made again once that is less work than following the ids that have been given out.
+Residents Residents::shared(ino_t netns) {
+  constexpr std::chrono::seconds kLongestUse{10};
+  static std::mutex mutex;
+  static std::optional<ProcessListing> listing;
+  static Clock::time_point made;
+  const std::lock_guard lock(mutex);
+  if (listing && Clock::now() - made < kLongestUse && listing->earlier_failures == failed_looks() &&
+      newest_task() - listing->newest < std::ssize(listing->processes)) {
+    listing->update();
+  } else {
+    listing.emplace();
+    made = Clock::now();
+  }
+  return {netns, *listing};
+}
+
 bool Residents::update() {
   const pid_t before = std::exchange(newest_, newest_task());
   if (newest_ < before) return search_machine();

@@ -28,6 +28,9 @@ class Residents {
   explicit Residents(ino_t netns) : netns_(netns) {}
   // Starts from a listing, which may serve many namespaces.
   Residents(ino_t netns, const ProcessListing& listing);
+  // The same from one listing for all callers, so that many processes' ends cost one search. It may miss a
+  // process that has entered the namespace in the last seconds, but none that was born there.
+  static Residents shared(ino_t netns);
 
   [[nodiscard]] const std::set<pid_t>& tasks() const { return tasks_; }
   [[nodiscard]] size_t tasks_asked() const { return tasks_asked_; }

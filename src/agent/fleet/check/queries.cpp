@@ -14,9 +14,9 @@ Time rest_after(int unanswered) {
 
 }  // namespace
 
-bool Queries::try_to_ask(uint64_t cookie, Time first, Time now) {
+bool Queries::try_to_ask(uint64_t cookie, Time first, Time now, Time slack) {
   Entry& entry = entries_.try_emplace(cookie, Entry{first}).first->second;
-  if (now < entry.due) return false;
+  if (now < entry.due_with(slack)) return false;
   entry.due = now + rest_after(entry.unanswered++);
   // A reset may be waiting for the last miss, which must not come late for a lost query.
   const Time decisive = entry.finding.first_miss + kAskingThroughACut;

@@ -25,10 +25,12 @@ class Queries {
     Time disclaimed = kNever;
   };
 
-  // Whether to ask about the socket now. The first query is put off until `first`.
-  bool try_to_ask(uint64_t cookie, Time first, Time now);
+  // Whether to ask about the socket now. The first query is put off until `first`, and a repeat by `slack`.
+  bool try_to_ask(uint64_t cookie, Time first, Time now, Time slack = {});
   // When `try_to_ask` will next agree.
-  [[nodiscard]] Time next_try(uint64_t cookie) const { return entries_.at(cookie).due; }
+  [[nodiscard]] Time next_try(uint64_t cookie, Time slack = {}) const {
+    return entries_.at(cookie).due_with(slack);
+  }
   // The last two queries have had no reply.
   [[nodiscard]] bool is_ignored(uint64_t cookie) const;
   void note(const SocketQuery& reply);
@@ -41,6 +43,8 @@ class Queries {
     Time due;
     int unanswered = 0;
     Finding finding{};
+
+    [[nodiscard]] Time due_with(Time slack) const { return unanswered > 0 ? due + slack : due; }
   };
 
   std::map<uint64_t, Entry> entries_;  // by cookie

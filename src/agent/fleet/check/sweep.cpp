@@ -26,6 +26,8 @@ constexpr int kEagerChallenges = 20;
 constexpr int kLazyChallenges = 80;
 constexpr Time kLazyChallengeDelay = 2s;
 constexpr Time kLastChallengeDelay = 1min;
+// A review asks about all of a VM's sockets at once, and repeats none before all could have been answered.
+constexpr std::chrono::microseconds kToAnswerQuery{50};
 constexpr Time kPromptNote = 100ms;  // after a death, too soon for a next owner to have connections
 
 // A finished socket comes last, since its peer may have rightly forgotten it, and would answer with a reset.
@@ -520,10 +522,12 @@ bool SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing
                                      hearing.last_sign(socket).value_or(kNever) < hearing.open.query_before;
   if (!is_asked && !may_have_missed_reset) return false;
   Queries& queries = hearing.open.queries;
+  const Time slack =
+      is_asked ? 0ms : duration_cast<Time>(kToAnswerQuery * std::ssize(hearing.listing.sockets));
   const bool is_due =
-      queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kTick : 0ms), hearing.now + kGrain);
+      queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kTick : 0ms), hearing.now + kGrain, slack);
   if (is_due) orders.queries.push_back(&socket);
-  hearing.look_again(queries.next_try(socket.cookie));
+  hearing.look_again(queries.next_try(socket.cookie, slack));
   return is_due;
 }
 

@@ -18,7 +18,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMostWaitingQueries = 1 << 16;
+constexpr size_t kMostWaitingQueries = 1
+                                       << 18;  // a review's, and the replies to its own, on the densest host
 // After a round of censuses comes a rest so many times as long as its work. The longest leaves the time to
 // ask a connection that the next round finds.
 constexpr int kRestPerCensus = 100;
