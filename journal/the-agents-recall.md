@@ -56,6 +56,9 @@ The soak, with no fault but its kills, then showed five needless resets in 20 s.
 the run's word decides what happens to a search that comes later. The seal swaps that word for `kStranded`, which the agent never
 recalls. If an errand has the word already, the seal freezes the ring, as for a living writer.
 
+Each process's end at first listed the machine's processes. When the 440 of a dense host ended together, that filled seven cores for four seconds or more.
+The searches now share one listing, and each follows only the ids that have been given out since.
+
 | Other option | Why not |
 |---|---|
 | Freeze every dead writer's ring, and let the reader thaw it | It thaws only for an end of file. TCP also delivers its bytes before a true reset |

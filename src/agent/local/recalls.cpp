@@ -151,11 +151,7 @@ bool with_own_descriptors(const std::function<void()>& work) try {
 }  // namespace
 
 Heirs heirs_in(ino_t netns) {
-  return std::async(std::launch::deferred, [netns] {
-    Residents residents(netns);
-    residents.update();
-    return residents;
-  });
+  return std::async(std::launch::deferred, Residents::shared, netns);
 }
 
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
@@ -212,3 +208,10 @@ void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<Slo
 }
 
 }  // namespace nearwire::agent
+
+#ifdef __SANITIZE_THREAD__
+// It takes all threads to share one table of descriptors, and so two files with one number for the same file.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:with_own_descriptors\n";
+}
+#endif

@@ -74,21 +74,24 @@ Residents::Residents(ino_t netns, const ProcessListing& listing)
   }
 }
 
-// The listing is made again once that is less work than following the ids that have been given out.
+// The listing is made again before it is as much work to follow the ids that have been given out since.
 Residents Residents::shared(ino_t netns) {
   constexpr std::chrono::seconds kLongestUse{10};
+  constexpr pid_t kBeingBorn = 32;  // a process has its id a moment before /proc shows it
   static std::mutex mutex;
   static std::optional<ProcessListing> listing;
   static Clock::time_point made;
-  const std::lock_guard lock(mutex);
-  if (listing && Clock::now() - made < kLongestUse && listing->earlier_failures == failed_looks() &&
-      newest_task() - listing->newest < std::ssize(listing->processes)) {
-    listing->update();
-  } else {
+  std::unique_lock lock(mutex);
+  if (!listing || Clock::now() - made > kLongestUse || listing->earlier_failures != failed_looks() ||
+      std::abs(newest_task() - listing->newest) > std::ssize(listing->processes) / 4) {
     listing.emplace();
     made = Clock::now();
   }
-  return {netns, *listing};
+  Residents residents(netns, *listing);
+  lock.unlock();
+  residents.newest_ = std::max(residents.newest_ - kBeingBorn, 0);
+  residents.update();
+  return residents;
 }
 
 bool Residents::update() {
