@@ -36,6 +36,7 @@
 #include "guest/socket/splice.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
+#include "guest/sys/number_reuse.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/epoll.hpp"
@@ -81,6 +82,7 @@ long with_socket(const Call& call) {
       const Locked locked(process_lock);
       release_if_call_is_over(socket);
     });
+    if (socket.is_held_back) note_held_back_call();
     // Only now, since this may sleep, and another thread may then close the descriptor.
     if (*channel::single_threaded == 0) handle_agent_notices();
     if (!begin_holding(socket)) return static_cast<long>(-ENOBUFS);
@@ -492,14 +494,14 @@ void pay_wakes(Thread& thread) {
 
 long after_direct_transfer(const Call& call, long result) {
   if (result < 0)
-    return front::this_thread().note.has_lost_number == 1 ? result : after_direct_error(call, result);
+    return has_lost_number(static_cast<int>(call.arg[0])) ? result : after_direct_error(call, result);
   add_tcp_bytes(result);
   return result;
 }
 
 long after_direct_end(const Call& call) {
   const Socket* socket = socket_at(call.arg[0]);
-  if (socket == nullptr || front::this_thread().note.has_lost_number == 1) return 0;
+  if (socket == nullptr || has_lost_number(static_cast<int>(call.arg[0]))) return 0;
   // In this order, since a step holds its error before it ends.
   if (socket->taking_steps.load() == 0 && socket->error.load() == 0 && !socket->has(Fact::kHadEarlyCall) &&
       !socket->holders.may_be_shared() && !has_unread_reset(static_cast<int>(call.arg[0])))

@@ -10,6 +10,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
+#include "guest/sys/number_reuse.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/epoll.hpp"
 
@@ -19,7 +20,7 @@ namespace {
 using Kind = File::Kind;
 using wire::Reason;
 
-File parked_file{0, Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
+File parked_file{0, Kind::kPrivate, Path::kSlow, false, false, -1, 0, {}, {}, nullptr};
 
 template <typename Close>
 void unpark(Socket& socket, Close close) {
@@ -113,12 +114,12 @@ void unfollow(int descriptor, bool is_open, File* stand_in) {
   if (file == nullptr || file == &closing_file || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);
   set_file_at(descriptor, stand_in);
-  if (file->kind == Kind::kSocket && *channel::single_threaded == 0)
-    take_number_from_direct_calls(descriptor);
+  const bool may_be_in_call = !file->is_held_back || file->path != Path::kDirect;
+  if (file->kind == Kind::kSocket && *channel::single_threaded == 0) note_closed_number();
   // The kernel keeps a socket open for a call under way, but the close takes this process's mark off it. A
   // relative must not conclude that it is the only holder.
   Holders* const family = is_open ? holders_with_relatives(*file) : nullptr;
-  if (family != nullptr && is_noted(descriptor)) family->disown(descriptor);
+  if (family != nullptr && may_be_in_call && is_noted(descriptor)) family->disown(descriptor);
   if (--file->descriptor_count > 0) {
     if (file->descriptor != descriptor) return;
     int other = 0;
@@ -145,6 +146,7 @@ void follow(File& file, Kind kind, int descriptor) {
   file.users.store(1);
   make_room_for_private(descriptor);
   raise_descriptor_limit(descriptor);
+  before_new_number(file, descriptor);
   set_file_at(descriptor, &file);
 }
 
@@ -157,6 +159,7 @@ void follow_duplicate(File& file, int descriptor) {
     return owe_hand_over(file);
   }
   if (socket != nullptr) socket->holders.forget_claim();
+  before_duplicate_number();
   ++file.descriptor_count;
   raise_descriptor_limit(descriptor);
   set_file_at(descriptor, &file);

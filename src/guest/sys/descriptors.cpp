@@ -20,7 +20,7 @@ constexpr rlim_t kLeastLimit = 256;
 // How many numbers must be free below the guest's own, for it to take any that the program could use.
 constexpr long kHeadroom = 32;
 
-File private_file{0, File::Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
+File private_file{0, File::Kind::kPrivate, Path::kSlow, false, false, -1, 0, {}, {}, nullptr};
 int limit = 0;
 int lowest_private = kMaxDescriptors;
 int highest_private = -1;

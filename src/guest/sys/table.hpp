@@ -36,6 +36,7 @@ struct alignas(16) File {
   Path path;          // of `descriptor`. Calls on its other descriptors take the slow path
   bool is_uncounted;  // its direct calls take nothing from `direct_calls_left`, and so do not touch this
                       // object
+  bool is_held_back;  // from the direct path. See number_reuse.hpp
   // Any one that names it, for the guest's own calls; -1 once it is closed. Changes only under every lock of
   // the file, and before that descriptor is closed.
   int descriptor;

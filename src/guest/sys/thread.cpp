@@ -19,6 +19,7 @@ constexpr size_t kRecordsInBlock = 32;
 // (front/layout.ld).
 alignas(4096) constinit Thread first_record{};
 Atomic<Thread*> newest;
+Atomic<uint32_t> record_count;
 
 bool try_to_take(Thread& thread) {
   return !thread.is_taken && !__atomic_exchange_n(&thread.is_taken, true, __ATOMIC_ACQUIRE);
@@ -45,6 +46,7 @@ Thread* add_to_list(Thread* block, size_t count) {
     block[index].older = &block[index + 1];
   }
   block->is_taken = true;
+  record_count.fetch_add(count);
   Thread*& link = block[count - 1].older;
   link = newest.load();
   while (!newest.compare_exchange(link, block)) {
@@ -76,6 +78,10 @@ Thread* newest_thread() {
   return newest.load();
 }
 
+uint32_t count_of_records() {
+  return record_count.load();
+}
+
 bool prepare_to_sync_notes() {
   return sys(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0, 0) == 0;
 }
@@ -83,20 +89,6 @@ bool prepare_to_sync_notes() {
 bool sync_notes() {
   const auto sync = [] { return sys(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0) == 0; };
   return *channel::single_threaded != 0 || sync() || (prepare_to_sync_notes() && sync());
-}
-
-void take_number_from_direct_calls(int descriptor) {
-  const Thread* caller = &front::this_thread();
-  for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
-    if (thread == caller || thread->note.descriptor != descriptor) continue;
-    // The whole note changes at once, or the mark could fall on the thread's next call.
-    constexpr int kShift = 8 * offsetof(Note, has_lost_number);
-    auto* whole = reinterpret_cast<uint64_t*>(&thread->note);
-    uint64_t seen = __atomic_load_n(whole, __ATOMIC_SEQ_CST);
-    const uint64_t marked = (seen & ~(uint64_t{0xff} << kShift)) | uint64_t{1} << kShift;
-    if (static_cast<int32_t>(seen) == descriptor)
-      __atomic_compare_exchange_n(whole, &seen, marked, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
-  }
 }
 
 bool is_noted(int descriptor, Use use) {

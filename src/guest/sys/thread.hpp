@@ -154,6 +154,7 @@ void release_other_threads(Thread& survivor);
 
 // The start of the list of records, taken or not.
 Thread* newest_thread();
+uint32_t count_of_records();
 
 // The first `sync_notes` takes tens of milliseconds unless this was called while the process had one thread.
 bool prepare_to_sync_notes();
@@ -165,8 +166,5 @@ bool sync_notes();
 
 // Whether another thread is in a direct or short call that uses `descriptor` in such a way.
 bool is_noted(int descriptor, Use use = Use::kAny);
-
-// A direct call that returns after its descriptor is closed must leave that number's next socket alone.
-void take_number_from_direct_calls(int descriptor);
 
 }  // namespace nearwire::guest
