@@ -177,10 +177,15 @@ void visit_sockets(File& file) {
   if (socket_visitor != nullptr) socket_visitor(file);
 }
 
-// Another user may have had its bytes recalled and taken their event, before the agent's notice has come.
+bool has_met_recall;  // likewise
+
+// Another user may have had its bytes recalled and taken their event, before the agent's notice has come, or
+// even before the recall is over.
 void settle_if_sealed(File& file) {
   if (file.kind == File::Kind::kEpoll) return for_each_target(as_set(file), true, settle_if_sealed);
-  if (auto& socket = static_cast<Socket&>(file); slot_is_spent(socket)) settle(socket);
+  auto& socket = static_cast<Socket&>(file);
+  if (slot_is_spent(socket)) settle(socket);
+  has_met_recall |= socket.is(State::kDraining);
 }
 
 // Shuts the rings of the set's sockets, and gives `visit` those that the guest reported.
@@ -215,9 +220,9 @@ void give_members_to_kernel(const EpollSet& set) {
   }
   Patience patience;
   for (Socket& socket : sockets) {
-    File* file = socket.kind == File::Kind::kSocket && (socket.holders.is_idle() || has_buffered(socket))
-                     ? acquire(File::Kind::kSocket, socket.descriptor)
-                     : nullptr;
+    const bool is_due = socket.kind == File::Kind::kSocket &&
+                        (socket.holders.is_idle() || socket.is(State::kDraining) || has_buffered(socket));
+    File* file = is_due ? acquire(File::Kind::kSocket, socket.descriptor) : nullptr;
     if (file == nullptr) continue;
     if (file == &socket &&
         ((has_unknown_watches && socket.holders.is_idle()) || may_be_watched_in(set, socket)))
@@ -281,6 +286,7 @@ void use_shared_set(EpollSet& set) {
     choose_path(set);
     listen_for_seals();
     needs_kernel = std::exchange(set.sharing.has_idle_members, false) || has_other_user(set);
+    needs_kernel |= std::exchange(has_met_recall, false);
   }
   if (needs_kernel) give_members_to_kernel(set);
   handle_agent_notices();  // which gives the old watches to the kernel, even if the other user has gone
