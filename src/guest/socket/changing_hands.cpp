@@ -101,7 +101,13 @@ bool end_other_holders_rings(Socket& socket) {
   bool has_agent = true;
   for (Patience patience(Patience::kForOwnRun);;) {
     const bool awaits_refill = may_await_refill(descriptor);  // first, since a refill sets the next mark
-    if (!awaits_refill && !find_mark(descriptor, wire::kRingsMark)) break;
+    if (!awaits_refill && !find_mark(descriptor, wire::kRingsMark)) {
+      // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
+      const bool may_come = patience.spent() < kAgentsSearch && find_mark(descriptor, wire::kRingBytesMark) &&
+                            poll_now(descriptor, POLLIN) == 0;
+      if (may_come && patience.nap()) continue;
+      break;
+    }
     const bool may_write = !find_mark(descriptor, wire::kWritingRingMark);
     if (may_write && patience.spent() > Patience::kForPeersRun) {
       // What that holder's ring still has can no longer come, and it may have taken the socket's one error.

@@ -87,6 +87,7 @@ class Driver {
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
     bool is_writer_killed = false;
+    bool has_reader_forked = false;
     bool has_other_reader = false;  // since then, who cannot see the ring
   };
 
@@ -110,6 +111,13 @@ class Driver {
 
   static bool is_failure(const Answer& answer) {
     return answer.result == -ECONNRESET || answer.result == -ENOTCONN;
+  }
+
+  // A holder that cannot tell whether its parent's ring had bytes reads a reset that a write has taken
+  // already.
+  bool is_repeated_reset(const Step& step, const Answer& kernel, const Answer& nearwire) {
+    return is_read(step) && kernel.result == 0 && nearwire.result == -ECONNRESET &&
+           from_[1 - step.end].has_reader_forked && std::exchange(has_told_reset_[step.end], false);
   }
 
   void expect_bytes_or_error(uint8_t end) {
@@ -214,6 +222,7 @@ class Driver {
     }
     from_[0] = from_[1] = {};
     watches_[0] = watches_[1] = {};
+    has_told_reset_[0] = has_told_reset_[1] = false;
     undisturbed_ = true;
     is_pinned_ = false;
     is_plain_stream_ = true;
@@ -256,6 +265,8 @@ class Driver {
     is_pinned_ |= changes_hands(step) || is_splice(step);
     from_[step.end].is_writer_killed |= step.action == Action::kDie;
     Direction& in = from_[1 - step.end];
+    in.has_reader_forked |=
+        step.action == Action::kSucceed || step.action == Action::kStandBy || step.action == Action::kFork;
     in.has_other_reader |= in.is_writer_killed && goes_round_ring(step);
     if (may_hand_back(step) || is_pinned_) undisturbed_ = false;
     switch (step.action) {
@@ -332,7 +343,7 @@ class Driver {
                        action == Action::kChildSend;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
     if (!is_spurious_edge(step, kernel, nearwire) && !nearwire.same_as(kernel) &&
-        !are_both_cut_by_reset(step, kernel, nearwire)) {
+        !are_both_cut_by_reset(step, kernel, nearwire) && !is_repeated_reset(step, kernel, nearwire)) {
       if (from_[1 - step.end].has_other_reader && (!is_read(step) || is_failure(nearwire)))
         throw ResetForDeath{step};
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
@@ -340,6 +351,8 @@ class Driver {
            << " for " << kernel.sigpipes;
       fail();
     }
+    has_told_reset_[step.end] |=
+        kernel.result == -ECONNRESET || (action == Action::kError && kernel.result == ECONNRESET);
     const long count = std::max(kernel.result, 0L);
     if (sends) from_[step.end].sent += count;
     watches_[1 - step.end].may_echo |= nearwire.ring_bytes > 0 || action == Action::kTrickle;
@@ -411,6 +424,7 @@ class Driver {
   long ports_[2]{};
   in6_addr addresses_[2]{};
   bool has_failed_ = false;
+  bool has_told_reset_[2]{};
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
   bool is_pinned_ = false;
