@@ -11,6 +11,7 @@
 #include "guest/socket/refill.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/resetting.hpp"
+#include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/recall.hpp"
 
@@ -158,7 +159,10 @@ void catch_up_on_end(Socket& socket) {
 }
 
 void settle_at_end(Socket& socket) {
-  lock_and_end_rings(socket, Cause::kKernelEnd);
+  // After the program's own shutdown for reading, the peer's run may yet end in a death.
+  const bool is_own_end =
+      socket.barrier == wire::Reason::kClosing && !peers_stream_has_ended(tcp_state(socket.descriptor));
+  lock_and_end_rings(socket, is_own_end ? Cause::kChoice : Cause::kKernelEnd);
   if (!__atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED)) return;
   const InTurn turn(socket, socket.out.turn);
   insist_on_end_of_run(socket);
