@@ -42,7 +42,7 @@ So a read that goes round the guest now gets every byte. They still show that no
 
 | Test | Change |
 |---|---|
-| The generated sequences, after a peer's kill | **Weaker.** Once the survivor has let another holder or a `splice` at the socket, a difference ends the sequence. A read must still give TCP's bytes or an error |
+| The generated sequences, after a peer's kill, or its reset behind unread bytes | **Weaker.** Once the survivor has let another holder or a `splice` at the socket, a difference ends the sequence. A read must still give TCP's bytes or an error |
 | The same, with an edge-triggered watch | **Weaker.** Ring bytes may raise one extra edge with a true mask, since [not every echo of a recall can be proved](bugs/hand_back_raises_an_extra_edge.md). The fixed cases allow none |
 | The same, after a fork and a reset | **Weaker.** A holder's read may get the reset [once more](bugs/taken_reset_hides_killed_writers_bytes.md) |
 | `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier` | The server's bytes are recalled before it is killed |

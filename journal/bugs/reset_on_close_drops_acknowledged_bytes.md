@@ -6,6 +6,6 @@
 
 **Cause.** The close recalled the ring, and the reset dropped what the kernel had not yet transmitted.
 
-**Fix.** A close that will send a reset recalls nothing. The reader takes the bytes from the ring, as after its writer's death, and then the error.
+**Fix.** A close that will send a reset recalls nothing. The reader takes the bytes from the ring, as after its writer's death, and then the error. Up to 1 KiB is still recalled, since that leaves at once and then reaches any holder.
 
 **Test.** `tests/bugs/sockets/reset_on_close_drops_acknowledged_bytes.py`

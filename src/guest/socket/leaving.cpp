@@ -112,8 +112,10 @@ void show_progress_to_holders(Socket& socket) {
                          has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kSlotMarks);
 }
 
-bool will_reset_on_close(const Socket& socket) {
-  if (!has_unread(socket.out.ring.ring()) || socket.holders.may_be_shared()) return false;
+// A segment or two leave at once, and so go before the reset.
+bool would_reset_drop_recall(const Socket& socket) {
+  constexpr uint32_t kSurelySent = 1024;
+  if (unread_in(socket.out.ring.ring()) <= kSurelySent || socket.holders.may_be_shared()) return false;
   const linger& programs = socket.options.on_close;
   return (programs.l_onoff != 0 && programs.l_linger == 0) || has_unread_in_ring(socket) ||
          queued_bytes(socket.descriptor, FIONREAD) != 0;
@@ -275,7 +277,7 @@ void close_socket(Socket& socket) {
     stamp_end(socket);
     seal_rings(socket);
     if (has_map_sent_in_run(socket)) abandon_run(socket);
-    if (will_reset_on_close(socket)) end_run_in_place(socket);
+    if (would_reset_drop_recall(socket)) end_run_in_place(socket);
     insist_on_end_of_run(socket, Afterwards::kCloses);
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);

@@ -85,8 +85,8 @@ class Driver {
   struct Direction {
     uint64_t sent = 0;
     uint64_t taken = 0;
-    bool refused = false;  // the reader may answer data with a reset
-    bool is_writer_killed = false;
+    bool refused = false;           // the reader may answer data with a reset
+    bool is_writer_killed = false;  // or it has closed with a reset, and left bytes in its ring likewise
     bool has_reader_forked = false;
     bool has_other_reader = false;  // since then, who cannot see the ring
   };
@@ -263,7 +263,10 @@ class Driver {
     if (step.action == Action::kTrickle && (!is_plain_stream_ || step.size > room))
       step.action = Action::kSend;
     is_pinned_ |= changes_hands(step) || is_splice(step);
-    from_[step.end].is_writer_killed |= step.action == Action::kDie;
+    const bool resets =
+        step.action == Action::kReset ||
+        (step.action == Action::kClose && from_[1 - step.end].sent != from_[1 - step.end].taken);
+    from_[step.end].is_writer_killed |= step.action == Action::kDie || (resets && out.sent != out.taken);
     Direction& in = from_[1 - step.end];
     in.has_reader_forked |=
         step.action == Action::kSucceed || step.action == Action::kStandBy || step.action == Action::kFork;
