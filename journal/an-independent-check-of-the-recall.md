@@ -75,3 +75,22 @@ Two rely on it by design. `exec_beside_writer_leaves_abortive_linger` and `exit_
 | The tests of repair mode, notes and refills of a queue | Rightly deleted with their subject |
 | The rest | As strict as before, or expected failures with an open bug |
 
+
+## Tests that changed with the later fixes
+
+These verdicts come from reading each change. The tests that this check itself changed have had no second reader.
+
+| Test | Verdict |
+|---|---|
+| `uwsgi_reload_truncates_downloads` | Accepted. A writer that waits is now always found waiting. It still passed with a guest that never widens a send buffer, which is another fault than its own |
+| `test_rerouting.py`, five cases of a recall through a map that has a program for sends | Weaker. The reset that they now allow or avoid has an open script, and a changed byte still fails |
+| The generated sequences, after a peer's kill and a change of hands | Weaker, and by more than is needed. In 48 cases of our own, a forked, passed or executed holder got exactly what TCP gives |
+| The same, with one more edge and one repeated reset | Weaker. Neither can hide a lost byte |
+| `exec_after_upgrade_and_remove_resets`, `earlier_releases_program_is_reset_while_departed` | Weaker. A running program of 0.5.0 may get a reset, as the changelog says. A gap still fails |
+| `test_idle_child.py`, three cases of a killed parent beside a frozen agent | Weaker than in 0.5.0, since the agent must now come back. They ask for the right answer |
+| `interrupted_checkpoint_leaves_vm_departed`, `restart_in_backup_leaves_vm_departed` | Weaker only after the link is cut, and an open script has that |
+| `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier` | Its bytes are no longer in a ring. `killed_writers_bytes_miss_next_holder` covers that |
+| `hands.py --heirs` | Its count of ring users is easier to meet, since one-byte messages now count. Its checks of bytes are the same |
+| `apparmor_fails_fork_and_pidfd_getfd`, `StoppedRead.*`, `EndedChannel.*`, `Recall.ADeadWritersRunEndsOnItsHeirsSocket`, `shortened_go_deadline_fires_late`, `kernel_tls_keys_fail_after_fin`, `new_worker_forgets_ended_channels` and the other tests of upgrades | As strict or stricter, except that the first one's writer now waits in a call |
+
+We also read [the reset that lasts through a dump](resets-through-a-dump.md) and the commits 22126757, e1fee556 and 27ee74c2, and found no fault. We ran no CRIU for that.
