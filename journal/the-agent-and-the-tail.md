@@ -125,3 +125,27 @@ It now leaves when it ends its session, and when it calls in vain for a silent a
 Its median gain was 0.93 against 0.90. Homes begin again at 30%. Neither limit was tuned, and the change has not been measured.
 **That was probably a wrong guess, and is [reverted](alternatives/the-tail/no-homes-under-a-fifth.patch).** In three quiet rounds with it, that shop gained 0.85 against `a5e49123`'s 1.15, and its p99 was 1.83 against 1.56. One round just before it had gained 1.16.
 A direct comparison fell on a starved machine, and did not confirm that: it gained 0.93 without the rule and 0.95 with it, though p99 was far shorter without. The revert still needs a quiet run.
+
+## A dense host's drain, with the recall
+
+The aim was a p99 within twice TCP's. **It was missed, and no cure was built.** These are single runs of `bench dense-commands` with 80 VMs, 36,000 connections and 2,800 requests a second, on eight cores of a machine whose other cores were overloaded.
+
+| During the drain | TCP | Nearwire | With no homes |
+|---|---|---|---|
+| Median | 1.9 ms | 192 ms | 228 ms |
+| p99 | 49 ms | 986 ms | 659 ms |
+| The drain | 2.8 s | 7.1 s | 7.4 s |
+| Each VM's pause | 15 ms | 36 ms | 42 ms |
+| The agents' cores | | 1.3 | 1.3 |
+
+Three more runs of Nearwire had medians of 207 to 275 ms, and a p99 of 0.84 to 1.4 s.
+
+| Guess | What we saw |
+|---|---|
+| Homes keep the load on too few cores | It is no better without them |
+| A median near 200 ms means lost packets | Nearly every retransmission reached a peer that had the bytes already |
+| Guests nap while the agent has their sockets | About 200 naps a second in all |
+| A lock in the kernel | The programs spend next to no time in uninterruptible sleep |
+
+About 100 threads wait for a core on average, against 10 before the drain, although each core is idle for a fifth to two fifths of the time. So the work comes in bursts.
+We take those to be each migration waking most of the host's processes, to give up channels and to take new ones. That is not shown. If so, it needs fewer channels for each VM, or no pairing while a host's VMs are still arriving.
