@@ -87,19 +87,24 @@ class Driver {
     uint64_t taken = 0;
     bool refused = false;           // the reader may answer data with a reset
     bool is_writer_killed = false;  // or it has closed with a reset, and left bytes in its ring likewise
+    bool has_lost_parent = false;   // whose run may be open yet when the writer closes
     bool has_reader_forked = false;
     bool has_other_reader = false;  // since then, who cannot see the ring
   };
 
-  // A writer that is killed in a run sends a reset, and only the holder that has the ring can make up for
-  // that. For any other this is the open bug killed_writers_bytes_miss_next_holder, which ends the
-  // comparison.
+  // A writer that is killed in a run sends a reset, and only the holder that has the ring can show that as a
+  // FIN. Any other finds the socket closed, and gets the ring's bytes only if that holder lives and is asked.
+  // Such a difference ends the comparison.
   struct ResetForDeath {
     Step step;
   };
 
   static bool is_read(const Step& step) {
     return step.action == Action::kRecv || step.action == Action::kFork || step.action == Action::kChildRecv;
+  }
+
+  static bool is_killed_parent(const Step& step) {
+    return step.action == Action::kSucceed && kSuccessions[step.variant] == std::string_view("kill");
   }
 
   static bool goes_round_ring(const Step& step) {
@@ -266,7 +271,10 @@ class Driver {
     const bool resets =
         step.action == Action::kReset ||
         (step.action == Action::kClose && from_[1 - step.end].sent != from_[1 - step.end].taken);
-    from_[step.end].is_writer_killed |= step.action == Action::kDie || (resets && out.sent != out.taken);
+    from_[step.end].has_lost_parent |= is_killed_parent(step);
+    from_[step.end].is_writer_killed |= step.action == Action::kDie ||
+                                        (step.action == Action::kClose && out.has_lost_parent) ||
+                                        (resets && out.sent != out.taken);
     Direction& in = from_[1 - step.end];
     in.has_reader_forked |=
         step.action == Action::kSucceed || step.action == Action::kStandBy || step.action == Action::kFork;
