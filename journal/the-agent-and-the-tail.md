@@ -145,7 +145,8 @@ Three more runs of Nearwire had medians of 207 to 275 ms, and a p99 of 0.84 to 1
 | Homes keep the load on too few cores | It is no better without them |
 | A median near 200 ms means lost packets | Nearly every retransmission reached a peer that had the bytes already |
 | Guests nap while the agent has their sockets | About 200 naps a second in all |
+| The VMs pair again as they arrive | With the new host's agent drained, the median was still 158 ms and the p99 810 ms |
 | A lock in the kernel | The programs spend next to no time in uninterruptible sleep |
 
 About 100 threads wait for a core on average, against 10 before the drain, although each core is idle for a fifth to two fifths of the time. So the work comes in bursts.
-We take those to be each migration waking most of the host's processes, to give up channels and to take new ones. That is not shown. If so, it needs fewer channels for each VM, or no pairing while a host's VMs are still arriving.
+We take those to be each departure waking most of the host's processes to give up their channels. That is not shown. If so, it needs fewer channels for each VM, or a seal that wakes only the processes with a call in progress.
