@@ -77,6 +77,22 @@ def test_no_byte_is_lost_and_rings_return(chase):
     print(chase.migrations, "migrations, bytes:", *(ask(end, "send", 0) for end in chase.stream.ends))
 
 
+def test_a_paused_vm_moves_with_the_ring_bytes_that_it_has_yet_to_recall(chase):
+    running, paused = chase.stream.ends
+    chase.stream.await_rings()
+    running.signal("STOP")
+    ask(paused, "send", UNREAD_BYTES)
+    paused.vm.qemu.qmp("stop")
+    chase.move(paused.vm)
+    running.signal("CONT")
+    ask(running, "send", 1000)
+    paused.vm.qemu.qmp("cont")
+    ask(paused, "send", 1000)
+    chase.stream.settle()
+    chase.move(running.vm)
+    chase.stream.await_rings()
+
+
 def test_a_vm_stays_if_the_next_qemu_cannot_load_it(chase):
     vm = chase.vms[0]
     via = "--via", f"env PATH={NEARWIRE.parent}"

@@ -19,7 +19,8 @@ void Sealing::begin(uint64_t channel, const std::shared_ptr<ChannelFile>& file, 
       seal.recalling_sides += awaited;
       recalls = std::make_shared<Barrier>(loop_);
       sides[side].party.vm.recalled.add(sides[side].ends, *recalls);
-      recalls->then([this, channel, awaited, own_departure = departures[side]] {
+      const auto own_departure = sides[side].party.vm.supplier == nullptr ? departures[side] : nullptr;
+      recalls->then([this, channel, awaited, own_departure] {
         advance(channel, [awaited](Seal& same) { same.recalling_sides -= awaited; });
       });
     }

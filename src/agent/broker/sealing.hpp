@@ -7,6 +7,8 @@
 //
 // A VM's departure is confirmed only after its own part of step 1 and both other steps. A VM may not hold up
 // its peer, so if step 1 is slow, the seal goes on after kLongest. The slow side's bytes then come late.
+// Nor does a VM with its own kernel wait any longer for itself, since it may be paused. Its agent and its
+// copy of the rings go with it, and the recall follows when it runs again.
 #pragma once
 
 #include <asio/steady_timer.hpp>
