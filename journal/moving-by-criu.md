@@ -23,6 +23,18 @@ say the same, and the lock goes at the departure. A hand-back would leave still 
 
 The first version passed 200 moves and never roused anybody: its list of processes was empty. Busy programs wake by themselves. Only a test with `pause` showed it.
 
+## A paused container
+
+containerd pauses a container before each checkpoint, and a frozen program cannot let go of its channels.
+
+| Option | Verdict |
+|---|---|
+| Resume it for the second look, and pause it again | Chosen, and only if the first look has found a program that is still tied. The engines copy the container's files after the dump, so the two still match |
+| Thaw only the guest's handler, with every thread held by `ptrace` | Not built. A thread may be frozen inside the guest, with a lock that the handler needs |
+| Unmap the channels from outside | Not built, for the same reason |
+
+A container that its user has paused also runs for that moment. If the runtime is killed just then, it stays running.
+
 ## The proof
 
 A restore restarts the counters from which [the proof](proving-a-pair.md) derives each stream's first number.

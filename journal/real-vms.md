@@ -113,6 +113,14 @@ migration waits for ever, with the VM paused. That was not seen.
 
 A command that cannot tell how a move will end now says "may yet move", and leaves the next QEMU or the file alone. `vm save` to a folder used to stop the VM and fail only at the rename.
 
+## A paused VM and the recall
+
+[The recall](recall.md) first made every departure wait for its own VM's recalls. A paused VM's agent does not run, so `vm migrate` failed after 4 s even with an empty ring.
+No test showed that: the only one that moved a paused VM restarted the host's agent first, which forgot the seal.
+
+Such a VM need not wait. Its rings and its agent travel with it, and the seal has frozen what is unread, so the recall follows when it runs again.
+Its departure now waits 1 s at most, as for a peer. The price is that its peer reads those bytes only after the pause, where TCP would have delivered them before.
+
 ## Attempts to break it
 
 | Attempt | Result |

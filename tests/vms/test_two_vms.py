@@ -105,7 +105,7 @@ def test_blocking_threads_are_woken_across_kernels(vms):
     assert run_client(vms, BLOCKING_THREADS) == "8 stayed on rings\n"
 
 
-def test_unread_bytes_are_handed_back_at_an_exec(vms):
+def test_unread_bytes_are_recalled_at_an_exec(vms):
     assert run_client(vms, EXEC_ON_UNREAD_BYTES) == "0\nunread in a ring, on TCP\n"
 
 
