@@ -163,7 +163,7 @@ void catch_up_on_end(Socket& socket) {
 void settle_at_end(Socket& socket) {
   // After the program's own shutdown for reading, the peer's run may yet end in a death.
   const bool is_own_end =
-      socket.barrier == wire::Reason::kClosing && !peers_stream_has_ended(tcp_state(socket.descriptor));
+      socket.barrier != wire::Reason::kNone && !peers_stream_has_ended(tcp_state(socket.descriptor));
   lock_and_end_rings(socket, is_own_end ? Cause::kChoice : Cause::kKernelEnd);
   if (!__atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED)) return;
   const InTurn turn(socket, socket.out.turn);
