@@ -90,6 +90,7 @@ void go_on_without_slot(Socket& socket) {
 bool needs_slot(Socket& socket) {
   if (socket.has(Fact::kRingIsNonsense)) return false;
   return has_unread_in_ring(socket) || awaits_peers_run(socket) ||
+         (lacks_shown_bytes(socket) && !socket.mapping->may_be_parted()) ||
          (socket.has(Fact::kPeerHasClosed) && has_unread(incoming_of(socket)));
 }
 

@@ -213,12 +213,26 @@ bool awaits_peers_run(const Socket& socket) {
          !socket.has(Fact::kKernelHasEnded);
 }
 
-void await_recalled_bytes(const Socket& socket) {
+bool lacks_shown_bytes(const Socket& socket) {
+  if (!is_being_recalled(socket) || socket.has(Fact::kKernelHasEnded)) return false;
+  const channel::Ring& ring = socket.in.ring.ring();
+  const uint32_t shown = channel::distance(ring.consumed.load(), socket.flow.shown_to.load());
+  return shown != 0 && shown <= unread_in(ring) && queued_bytes(socket.descriptor, FIONREAD) < shown;
+}
+
+void await_recalled_bytes(const Socket& socket, bool may_block) {
   const auto is_sending = [&] {
     return awaits_peers_run(socket) && peers_end(socket).run() != Run::kPartlyRecalled;
   };
   while (is_being_recalled(socket) && (is_sending() || poll_now(socket.descriptor, POLLIN) == 0) &&
          socket.mapping->nap_within_ration()) {
+  }
+  // They may be more than the window takes, so only an arrival renews the wait.
+  Patience patience(100 * kMillisecond);
+  for (uint32_t arrived = 0; lacks_shown_bytes(socket) && !signal_is_held();) {
+    const uint32_t now = queued_bytes(socket.descriptor, FIONREAD);
+    if (std::exchange(arrived, now) < now) patience.renew();
+    if (may_block ? !patience.nap() : !socket.mapping->nap_within_ration()) return;
   }
 }
 

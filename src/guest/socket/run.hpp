@@ -36,8 +36,10 @@ bool has_unread_in_ring(const Socket& socket);
 bool is_being_recalled(const Socket& socket);
 // Whether the peer may still end its run, as far as this end can come to see.
 bool awaits_peers_run(const Socket& socket);
-// For a call that must not block, and would miss bytes that the program may have seen. It waits a moment.
-void await_recalled_bytes(const Socket& socket);
+// Whether the kernel has yet to get some that a peek or FIONREAD has shown in the ring.
+bool lacks_shown_bytes(const Socket& socket);
+// For a call that would miss bytes that the program may have seen. Unless it may block, it waits only a moment.
+void await_recalled_bytes(const Socket& socket, bool may_block = false);
 
 // Asks the agent to end the peer's run, in case the peer makes no call. With process_lock.
 void ask_for_recall(const Socket& socket);

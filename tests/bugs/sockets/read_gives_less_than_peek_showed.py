@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A read can give fewer bytes than a peek or `FIONREAD` has just shown, if their ring is recalled in between. The rest come later.
-# Harm: results
-# Rank: 30
-# Why: Recalled bytes cross the network again, and a read waits only for the first of them.
+# Status: fixed
 """A client peeks at an answer of 100 kB. The server then shuts down, which recalls those bytes over a link of 10 Mbit/s.
 The client's read of that many bytes must give them all.
 
