@@ -43,6 +43,7 @@ struct Flow {
   TcpLead writing_lead;
 
   // Under the receiving turn.
+  Atomic<uint32_t> shown_to;  // the position in the ring up to which the program was last shown unread bytes
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
   int64_t shown_at;       // when the writer was last shown progress

@@ -92,7 +92,7 @@ class Reception {
       case Next::kPeekAgain:
         return wait_to_peek_again();
       case Next::kAwaitRecall:
-        await_recalled_bytes(socket_);
+        await_recalled_bytes(socket_, may_block() && socket_.options.receive_timeout == Deadline::kNever);
         return true;
       case Next::kEndForNonsense:
         end_for_nonsense();
@@ -199,7 +199,7 @@ class Reception {
       return result;
     }
     socket_.in.was_empty = false;
-    if (peek_) return result;
+    if (peek_) return socket_.flow.shown_to.store_release(socket_.in.ring.consumed() + result), result;
     count_ring_bytes_read(socket_, result);
     if (result >= kBulkBytes) note_bulk_read(socket_, result, front::this_thread());
     if (socket_.mapping->joins_two_kernels) socket_.read_at = rough_now();  // see arrival.hpp
@@ -426,7 +426,7 @@ long receive(Socket& socket, Transfer& transfer) {
 // While the ring has bytes, the kernel has none.
 size_t unread_bytes(Socket& socket) {
   if (const InTurn turn(socket, socket.in.turn); has_unread_in_ring(socket) && socket.in.ring.collect())
-    return socket.in.ring.unread();
+    return socket.flow.shown_to.store_release(socket.in.ring.collected()), socket.in.ring.unread();
   await_recalled_bytes(socket);
   note_any_recall(socket);
   return queued_bytes(socket.descriptor, FIONREAD);

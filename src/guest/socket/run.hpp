@@ -38,7 +38,8 @@ bool is_being_recalled(const Socket& socket);
 bool awaits_peers_run(const Socket& socket);
 // Whether the kernel has yet to get some that a peek or FIONREAD has shown in the ring.
 bool lacks_shown_bytes(const Socket& socket);
-// For a call that would miss bytes that the program may have seen. Unless it may block, it waits only a moment.
+// For a call that would miss bytes that the program may have seen. Unless it may block, it waits only a
+// moment.
 void await_recalled_bytes(const Socket& socket, bool may_block = false);
 
 // Asks the agent to end the peer's run, in case the peer makes no call. With process_lock.
