@@ -144,28 +144,41 @@ bool adopt_inherited(int descriptor) {
   return true;
 }
 
-// A poll would be quicker, but some files tell of an event only to the first one, and the parent has them
-// too.
-template <typename Visit>
-void for_each_open(int first, int end, Visit visit) {
-  for (int descriptor = first; descriptor < end; ++descriptor) {
-    if (sys(SYS_fcntl, descriptor, F_GETFD) >= 0) visit(descriptor);
+// The descriptors that the program was started with. Every program pays for the list, which as a rule is
+// short.
+class Inherited {
+ public:
+  Inherited() {
+    int highest = -1;
+    const auto note = [&](long folder, const char* /*name*/, int descriptor) {
+      if (descriptor == folder) return false;
+      if (descriptor < kBlock) first_block_[descriptor / 64] |= uint64_t{1} << descriptor % 64;
+      highest = std::max(highest, descriptor);
+      return false;
+    };
+    is_listed_ = has_numbered_entry("/proc/self/fd", note).has_value();
+    if (is_listed_) end_ = highest + 1;
   }
-}
 
-// Every program pays for this block, in which few numbers are open as a rule.
-template <typename Visit>
-void for_each_open_in_first_block(Visit visit) {
-  uint64_t open[kBlock / 64] = {};
-  const auto note = [&](long folder, const char* /*name*/, int descriptor) {
-    if (descriptor < kBlock && descriptor != folder) open[descriptor / 64] |= uint64_t{1} << descriptor % 64;
-    return false;
-  };
-  if (!has_numbered_entry("/proc/self/fd", note).has_value()) return for_each_open(0, kBlock, visit);
-  for (int base = 0; base < kBlock; base += 64) {
-    for (uint64_t rest = open[base / 64]; rest != 0; rest &= rest - 1) visit(base + __builtin_ctzll(rest));
+  template <typename Visit>
+  void for_each(int first, int end, Visit visit) const {
+    for (int descriptor = first; descriptor < std::min(end, end_); ++descriptor) {
+      if (is_open(descriptor)) visit(descriptor);
+    }
   }
-}
+
+ private:
+  // A poll would be quicker, but some files tell of an event only to the first one, and the parent has them
+  // too.
+  [[nodiscard]] bool is_open(int descriptor) const {
+    return is_listed_ && descriptor < kBlock ? (first_block_[descriptor / 64] >> descriptor % 64 & 1) != 0
+                                             : sys(SYS_fcntl, descriptor, F_GETFD) >= 0;
+  }
+
+  uint64_t first_block_[kBlock / 64] = {};
+  bool is_listed_;
+  int end_ = kMaxDescriptors;
+};
 
 // What an exec keeps when a handler has to run first, and it then starts again.
 struct Progress {
@@ -223,6 +236,7 @@ long execute(const Call& call) {
 }
 
 void adopt_inherited_sockets() {
+  const Inherited inherited;
   int end = 0;
   int highest = -1;
   bool has_any = false;
@@ -234,12 +248,11 @@ void adopt_inherited_sockets() {
       has_any |= adopt_inherited(descriptor);
       has_found = has_any;
     };
-    if (end == 0) for_each_open_in_first_block(examine);
-    if (end != 0) for_each_open(end, end + kBlock, examine);
+    inherited.for_each(end, end + kBlock, examine);
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.
-  for_each_open(0, highest + 1, [](int descriptor) {
+  inherited.for_each(0, highest + 1, [](int descriptor) {
     if (file_at(descriptor) == nullptr && !adopt_duplicate(descriptor)) examine_foreign_file(descriptor);
   });
 }
