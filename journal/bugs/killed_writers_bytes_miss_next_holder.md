@@ -21,4 +21,6 @@ The socket is closed afterwards, so `getpeername` fails as after any reset, and 
 The holder still gets an error in place of the bytes if a firewall keeps a VM from dialling itself, or if they are more than an unprivileged receive buffer takes.
 It does too if [the process with the ring is killed](killed_readers_ring_misses_its_child.md).
 
+The first version missed a child that forks and then executes. It marked the socket as handed on before it looked for its parent, and took that mark for the parent's own `exec`. The generated sequences found that.
+
 **Test.** `tests/bugs/fork_and_exec/killed_writers_bytes_miss_next_holder.py`, and `tests/chaos/test_second_errors.py`.

@@ -104,6 +104,8 @@ class Departure {
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed() || closes_at_exec(descriptor))
       return false;
+    // First, since no relative is asked for a failed connection's last bytes once the socket is handed on.
+    begin_holding(*socket);
     {
       const Locked locked(process_lock);
       pass_barrier_on(*socket);

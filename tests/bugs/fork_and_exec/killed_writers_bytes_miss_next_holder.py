@@ -31,7 +31,7 @@ def passed():
     socket.send_fds(one, [b'x'], [c.fileno()])
     return read(socket.socket(fileno=socket.recv_fds(other, 1, 1)[1][0]))
 0"""
-WAYS = "cat()", "cat(env={})", "child(c.close)", "child(os.wait)", "passed()"
+WAYS = "cat()", "cat(env={})", "cat(preexec_fn=int)", "child(c.close)", "child(os.wait)", "passed()"
 
 
 def is_right(way, size, end):
