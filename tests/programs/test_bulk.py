@@ -39,6 +39,25 @@ def test_a_spliced_socket_takes_tcp(lab):
     splicer.finish()
 
 
+def test_a_large_file_takes_tcp_only_beside_another(lab, folder):
+    (folder / "file").write_bytes(random.randbytes(300_000))
+    peer, where = (PYTHON, PEERS / "two_files.py"), (lab.addr(SERVER), PORT, folder / "file")
+    reader = lab.serve(SERVER, PORT, *peer, "read", *where)
+    writer = lab.start(CLIENT, *peer, "send", *where, stdin=PIPE, stdout=PIPE)
+
+    def after_sending(files):
+        print(files, file=writer.stdin, flush=True)
+        assert writer.stdout.readline(), reader.output()
+        return lab.cli("ss").stdout
+
+    wait_until(lambda: after_sending(0).count(" shm ") >= 2, "rings")
+    wait_until(lambda: after_sending(1) and lab.totals()["shm_bytes"] > 3_000_000, "files on a ring")
+    assert "spliced" not in after_sending(1)
+    wait_until(lambda: "spliced" in after_sending(2), "the second connection to take TCP")
+    writer.stdin.close()
+    reader.finish()
+
+
 def test_a_new_connection_takes_a_rings_worth_with_nobody_reading(lab):
     """Its pool is still small, and the kernel has had no reason to grow its send buffer."""
     peer, where = (PYTHON, PEERS / "first_burst.py"), (lab.addr(SERVER), PORT)

@@ -34,6 +34,22 @@ bool is_for_kernel_only(long file) {
          system.f_blocks == 0;
 }
 
+// TCP sends a file with no copy. A ring makes up for its copy only while the bytes stay in the cache, which
+// several large files at once do not (journal/large-files.md).
+bool would_crowd_rings(Socket& socket, const Call& call) {
+  static Socket* last_sender;
+  struct stat file {};
+  if (!socket.is(State::kRing) || call.arg[3] < channel::kLargeBurstBytes ||
+      sys(SYS_fstat, call.arg[1], &file) != 0 || file.st_size < channel::kLargeBurstBytes)
+    return false;
+  const Locked locked(process_lock);
+  const Socket* other = last_sender != &socket ? last_sender : nullptr;
+  channel::Slot* slot = other != nullptr ? other->slot.load() : nullptr;
+  if (slot != nullptr && has_unread(other->outgoing(*slot))) return true;
+  last_sender = &socket;
+  return false;
+}
+
 // Reads at an offset of its own, so the file is consumed only as far as the socket took it.
 class FileSource final : public Transfer {
  public:
@@ -184,7 +200,7 @@ long send_file(Socket& socket, const Call& call) {
   }
   const bool kernel_only = !is_kernels_alone(socket) && is_for_kernel_only(call.arg[1]);
   // The kernel's own call cannot be told not to sleep, and no step may sleep within a turn.
-  if (kernel_only && !(socket.is(State::kRing) && socket.in.nonblocking)) {
+  if (kernel_only ? !(socket.is(State::kRing) && socket.in.nonblocking) : would_crowd_rings(socket, call)) {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSpliced);
   }
