@@ -25,7 +25,10 @@ uint32_t name_of(const Watch& watch) {
 
 // Of two threads that judge at once, the one that finds bytes missing has the last word.
 void judge_recall(Socket& socket, const channel::Ring& incoming) {
+  const uint32_t consumed = incoming.consumed.load();
   const uint32_t all = socket.flow.rerouting.taken_origin + incoming.tcp_taken.load() + unread_in(incoming);
+  // Otherwise another thread has judged the ring, and passed it.
+  if ((consumed & channel::Ring::kFrozen) == 0 || incoming.consumed.load() != consumed) return;
   const uint64_t before = socket.flow.echo.load();
   tcp_info info{};
   if (static_cast<uint32_t>(before >> kVerdictBits) == all ||
@@ -50,7 +53,6 @@ bool are_recalled_bytes_coming(Socket& socket) {
 
 void expect_true_edge(Socket& socket) {
   note_any_recall(socket);
-  socket.out.kernel_has_room.store_release(false);  // so that the next report of room leaves its sign
   if (may_echo(socket)) socket.flow.echo.fetch_and(~kMayEcho);
 }
 

@@ -23,11 +23,12 @@ inline bool may_echo(const Socket& socket) {
   return (socket.flow.echo.load() & 1) != 0;
 }
 
-// Around a call that has the kernel raise an edge for the bytes that it has.
+// Around a call that has the kernel raise an edge for the bytes that it has, and wherever a watch may pass
+// ring bytes without reporting them.
 void expect_true_edge(Socket& socket);
 
-// Stands for a watch and all that the socket has sent over TCP. A watch that reports room keeps this, from
-// before it asked the kernel, in `Flow::room_shown`.
+// Stands for a watch and all that the socket has sent over TCP. A watch that reports room while TCP is empty
+// keeps this, from before it looked, in `Flow::room_shown`.
 uint64_t sign_of_room(const Socket& socket, const Watch& watch);
 
 // For an edge that the kernel has just given a watch which knows of all ring bytes.

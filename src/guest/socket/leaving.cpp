@@ -74,7 +74,7 @@ void leave_slot(Socket& socket) {
   learn_of_reset_by_fin(socket);
   if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) take_reset_for_fin(socket);
   // A process that has let go of its host has removed the marks, and these would be a relative's.
-  pass_recalled(socket);
+  if (!pass_recalled(socket)) expect_true_edge(socket);  // since no watch can learn how far the ring had come
   if (!socket.holders.is_idle()) remove_slot_marks(socket);
   give_up_end(socket);
   let_go_of_slot(socket);

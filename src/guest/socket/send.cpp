@@ -1,12 +1,15 @@
 // Writing a socket on the slow path: to its ring while that is open and has room, and otherwise to the
 // kernel.
+#include <linux/sockios.h>
 #include <linux/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "guest/link/notices.hpp"
+#include "guest/socket/buffer_size.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -309,6 +312,17 @@ class Transmission {
     return std::exchange(has_checked_control_, true) ? transfer_.left() - 1 : 0;
   }
 
+  // Replies by ring carry no acknowledgement. So hundreds of segments of a few bytes can wait for a delayed
+  // one, and their overhead fills a buffer that would be empty on TCP.
+  bool makes_room_for_tiny_segments() {
+    if (!socket_.is(State::kRing) || unread_on_tcp(socket_) >= socket_.flow.send_buffer / 16 ||
+        socket_.flow.send_buffer == UINT32_MAX || std::exchange(has_made_room_, true))
+      return false;
+    const uint32_t size = kSendBuffer.size(descriptor());
+    return size < 2 * kRingBytes && queued_bytes(descriptor(), SIOCOUTQ) < size / 16 &&
+           kSendBuffer.grow_towards(descriptor(), 2 * size) > size;
+  }
+
   Next write_kernel_at_once() {
     std::optional<TakingStep> taking;
     long result = 0;
@@ -318,6 +332,7 @@ class Transmission {
       begin_kernel_call(limit, MSG_DONTWAIT | (limit < transfer_.left() ? MSG_MORE : 0));
       result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
+      if (result == -EAGAIN && makes_room_for_tiny_segments()) return Next::kLookAgain;
       stop_if_signalled();
       // A long sendfile lets other threads have the turn between its steps, as the kernel does. It also
       // goes back to the ring once its reader has caught up.
@@ -407,6 +422,7 @@ class Transmission {
   bool pool_is_low_ = false;
   bool gives_way_ = false;  // to a thread that waits for the turn
   bool has_checked_control_ = false;
+  bool has_made_room_ = false;
   bool goes_on_in_one_call_ = false;
   bool has_met_fin_ = false;  // in the shape of a killed peer's reset
   bool waited_ = false;       // `deadline_` runs

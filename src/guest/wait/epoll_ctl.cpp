@@ -133,7 +133,10 @@ class Control {
       socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
       set_.has_watched_connection |= !socket->is(State::kListening);
       has_news_ = choose_reporter(watch, *socket, may_hear);
-      if ((watch.events & EPOLLET) != 0) expect_true_edge(*socket);
+      if ((watch.events & EPOLLET) != 0) {
+        expect_true_edge(*socket);
+        socket->out.kernel_has_room.store_release(false);  // so that its first report of room leaves a sign
+      }
     } else {
       make_guests(watch, true);  // as every watch on a set is
       has_news_ = catch_up(watch);

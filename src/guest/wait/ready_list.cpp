@@ -153,7 +153,8 @@ void review_muting(Watch& watch, const Socket& socket) {
   const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
                               ? amend_events(socket, heard, wanted)
                               : current_events(socket, wanted);
-  if ((events & kWritable) != 0) socket.flow.room_shown.store_release(sign);
+  if ((events & kWritable) != 0 && writes_to_ring(socket)) socket.flow.room_shown.store_release(sign);
+  if ((events & kReadable) == 0 && (wanted & kReadable) != 0 && may_echo(socket)) expect_true_edge(socket);
   if ((events & POLLERR) != 0 && is_edge_triggered(watch) && socket.slot.load() != nullptr)
     watch.has_shown_reset |= (poll_now(socket.descriptor, 0) & POLLERR) == 0;
   return events;

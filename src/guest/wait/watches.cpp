@@ -165,8 +165,11 @@ void free_watch_without_target(EpollSet& set, int descriptor) {
 bool catch_up(Watch& watch) {
   mind_fin(watch);
   if (Socket* socket = socket_of(watch)) {
-    watch.arrivals = ring_arrivals(*socket);
+    const uint32_t passed = channel::distance(watch.arrivals, ring_arrivals(*socket));
+    watch.arrivals = (watch.arrivals + passed) & channel::kPositionMask;
     watch.has_edge |= (watch.events & kReadable) != 0 && has_buffered(*socket);
+    if (!watch.has_edge && passed != 0 && watch.arrivals != 0 && is_edge_triggered(watch))
+      expect_true_edge(*socket);
   } else {
     watch.has_edge = true;
   }
