@@ -146,7 +146,37 @@ class KernelEvents {
     if (received == -EBADF && set_.descriptor != epoll) return 1;  // another thread has closed that one
     if (received <= 0) return received;
     set_.kernel_is_due = was_cut_short_ = received == std::ssize(entries);
-    return sift(entries.data(), static_cast<uint32_t>(received)) ? received : -EFAULT;
+    const uint32_t count = was_cut_short_ && received > 1 ? make_up_for_bells(epoll, entries) : received;
+    return sift(entries.data(), count) ? received : -EFAULT;
+  }
+
+  // Hears the bells in a full array, and asks for as many other events. Returns how many entries it then has.
+  // One that comes again is the same registration's, since none of them has a twin.
+  [[gnu::noinline]] uint32_t make_up_for_bells(int epoll, std::span<epoll_event> entries) {
+    epoll_event spare[4];
+    const auto is_bell = [](epoll_event event) { return Tag{event.data.u64}.is_ours(); };
+    const auto has_twin = [this](epoll_event event) {
+      for (Watch* watch = set_.by_data.chain_of(event.data.u64); watch != nullptr;
+           watch = watch->by_data.next) {
+        if (watch->data == event.data.u64) return watch->has_twin;
+      }
+      return true;
+    };
+    const auto bells = static_cast<uint32_t>(std::ranges::count_if(entries, is_bell));
+    if (bells == 0 || bells == entries.size() || bells > std::size(spare) || set_.unscanned_count > 0 ||
+        set_.is_evicting || set_.shared != nullptr || set_.descriptor != epoll ||
+        std::ranges::any_of(entries, [&](epoll_event event) { return !is_bell(event) && has_twin(event); }))
+      return entries.size();
+    std::ranges::copy_if(entries, spare, is_bell);
+    epoll_event* end = std::remove_if(entries.data(), entries.data() + entries.size(), is_bell);
+    sift(spare, bells);
+    const long more = sys(SYS_epoll_wait, epoll, spare, bells, 0);
+    for (const epoll_event event : std::span(spare, std::max(more, 0L))) {
+      const auto is_same = [&](epoll_event other) { return other.data.u64 == event.data.u64; };
+      epoll_event* same = std::find_if(entries.data(), end, is_same);
+      same != end ? void(same->events = event.events) : void(*end++ = event);
+    }
+    return end - entries.data();
   }
 
   [[nodiscard]] uint32_t count_listed(uint32_t most) const {

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+# Status: fixed
+"""Two ends each send a byte and then read one, 200 times, on each of 300 new connections. Now and then one direction stays
+on TCP, and the other's ring acknowledges nothing. No send may be refused.
+
+`control` has ten connections.
+"""
+
+import os
+import socket
+
+from rig.pair import CONTROL, End, connect, outcome, run
+
+CONNECTIONS = 10 if CONTROL else 300
+
+
+def converse(begin):
+    refused = 0
+    for _ in range(CONNECTIONS):
+        if os.fork() == 0:
+            c, was_refused = begin(), False
+            c.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            for _ in range(200):
+                if outcome(lambda: c.send(b"x", socket.MSG_DONTWAIT)) != 1:
+                    was_refused = c.send(b"x")
+                c.recv(1)
+            os._exit(was_refused)
+        refused += os.wait()[1] != 0
+    return refused
+
+
+def main():
+    client, server = End("vm0"), End("vm1")
+    connect(client, server)
+    port = server("listener = socket.create_server(('', 0))\nlistener.getsockname()[1]")
+    server.tell("converse(lambda: listener.accept()[0])")
+    refused = client(f"converse(lambda: socket.create_connection((c.getpeername()[0], {port})))") + server.hear()
+    print(refused, "ends were refused a send")
+    return refused != 0
+
+
+run(main)
