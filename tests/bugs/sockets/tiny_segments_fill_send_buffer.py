@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""Two ends each send a byte and then read one, 200 times, on each of 300 new connections. Now and then one direction stays
+"""Two ends each send a byte and then read one, 200 times, on each of 600 new connections. Now and then one direction stays
 on TCP, and the other's ring acknowledges nothing. No send may be refused.
 
 `control` has ten connections.
@@ -9,9 +9,9 @@ on TCP, and the other's ring acknowledges nothing. No send may be refused.
 import os
 import socket
 
-from rig.pair import CONTROL, End, connect, outcome, run
+from rig.pair import CONTROL, End, connect, run
 
-CONNECTIONS = 10 if CONTROL else 300
+CONNECTIONS = 10 if CONTROL else 600
 
 
 def converse(begin):
@@ -21,7 +21,9 @@ def converse(begin):
             c, was_refused = begin(), False
             c.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for _ in range(200):
-                if outcome(lambda: c.send(b"x", socket.MSG_DONTWAIT)) != 1:
+                try:
+                    c.send(b"x", socket.MSG_DONTWAIT)
+                except BlockingIOError:
                     was_refused = c.send(b"x")
                 c.recv(1)
             os._exit(was_refused)
