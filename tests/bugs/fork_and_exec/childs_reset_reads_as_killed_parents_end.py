@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 """A server writes the head of an answer, forks a child for the rest, and is killed. The client must read the whole answer, or
-an error. It must not read the head and then a clean end. That is tried with the agent at work, and with it frozen.
+an error. It must not read the head and then a clean end. That is tried with the agent at work, frozen for a while, and gone.
+Only in the last case does the child reset the connection.
 
 In `control` the parent lives.
 """
@@ -9,8 +10,10 @@ In `control` the parent lives.
 import errno
 import json
 import os
+import signal
 
 from rig.commands import nw
+from rig.lab import status
 from rig.pair import CONTROL, End, connect, need_ring_bytes, outcome, run
 
 
@@ -30,20 +33,30 @@ def read_all(c):
     return [answer.decode(), "EOF"]
 
 
-def is_cut_short(freezes):
+def kill_agent():
+    agent = status()
+    for pid in agent["pid"], agent["worker_pid"]:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in agent["worker_pid"], agent["pid"]:
+        os.kill(pid, signal.SIGKILL)
+
+
+def is_cut_short(agent):
     client, server = End("vm0"), End("vm1")
     connect(client, server)
-    os.mkfifo(order := os.path.abspath(f"order{freezes}"))
-    freezes and nw("lab", "pause", "host0")
+    os.mkfifo(order := os.path.abspath(f"order-{agent}"))
+    agent == "frozen" and nw("lab", "pause", "host0")
+    agent == "gone" and kill_agent()
     server(f"fork_for_body(c, {order!r})\nc.send(b'head')")
     need_ring_bytes(client)
     server("c.close()") if CONTROL else server.kill()
     open(order, "w").close()
+    if agent == "frozen":
+        server.is_silent(3), nw("lab", "resume", "host0")
     written = server.hear()
     answer, end = client("read_all(c)")
-    freezes and nw("lab", "resume", "host0")
-    print(f"the child's write gives {written}, and the client reads {answer!r} and {end}")
+    print(f"with the agent {agent} the child's write gives {written}, and the client reads {answer!r} and {end}")
     return end == "EOF" and answer != "headbody"
 
 
-run(lambda: any([is_cut_short(False), is_cut_short(True)]))
+run(lambda: any([is_cut_short(agent) for agent in ("running", "frozen", "gone")]))
