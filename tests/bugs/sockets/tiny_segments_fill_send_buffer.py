@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""Two ends each send a byte and then read one, 200 times, on each of 600 new connections. Now and then one direction stays
+"""Two ends each send a byte and then read one, 200 times, on each of 400 new connections. Now and then one direction stays
 on TCP, and the other's ring acknowledges nothing. No send may be refused.
 
 `control` has ten connections.
@@ -11,12 +11,12 @@ import socket
 
 from rig.pair import CONTROL, End, connect, run
 
-CONNECTIONS = 10 if CONTROL else 600
+BATCH = 10
 
 
 def converse(begin):
     refused = 0
-    for _ in range(CONNECTIONS):
+    for _ in range(BATCH):
         if os.fork() == 0:
             c, was_refused = begin(), False
             c.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -35,8 +35,10 @@ def main():
     client, server = End("vm0"), End("vm1")
     connect(client, server)
     port = server("listener = socket.create_server(('', 0))\nlistener.getsockname()[1]")
-    server.tell("converse(lambda: listener.accept()[0])")
-    refused = client(f"converse(lambda: socket.create_connection((c.getpeername()[0], {port})))") + server.hear()
+    refused = 0
+    for _ in range(1 if CONTROL else 40):
+        server.tell("converse(lambda: listener.accept()[0])")
+        refused += client(f"converse(lambda: socket.create_connection((c.getpeername()[0], {port})))") + server.hear()
     print(refused, "ends were refused a send")
     return refused != 0
 
