@@ -24,7 +24,8 @@ But a watch that also asks for `EPOLLOUT` still got the extra edge, and the true
 
 Where one of those cannot be shown, the extra edge stays, with a true mask.
 
-**A wrong first version.** It took a watch to know of the bytes unless the ring showed otherwise. A Go client then stalled once in a test with migrations, on a machine under heavy load. We could not repeat that, but reading found three ways to lose a true edge:
+**A wrong first version.** It took a watch to know of the bytes unless the ring showed otherwise. A Go client then stalled twice in a test with migrations, on a machine under heavy load, beside another change. We did not trace that, but reading found three ways to lose a true edge:
 a socket that left its slot before the peer's run was over, a review of the watch just after the recall, and a stale report of room. Each now counts as a reason to keep the edge.
+An extra edge is harmless and a lost one is a hang, so a process with several threads now keeps every edge.
 
 **Test.** `tests/bugs/hand_back/hand_back_raises_an_extra_edge.py`.

@@ -37,7 +37,7 @@ void judge_recall(Socket& socket, const channel::Ring& incoming) {
   const auto missing = static_cast<int32_t>(all - info.tcpi_bytes_received);
   const uint64_t count = (info.tcpi_bytes_received + missing) << kVerdictBits;
   if (missing > 0) return socket.flow.echo.store(count | kWasMissing);
-  socket.flow.echo.replace(before, count | (missing == 0 ? kMayEcho : 0));
+  socket.flow.echo.replace(before, count | (missing == 0 && *channel::single_threaded != 0 ? kMayEcho : 0));
 }
 
 // A restore begins the kernel's count again.

@@ -2,7 +2,8 @@
 // ring. That second edge is their echo.
 //
 // A lost edge is a hang, so one counts as an echo only if nothing else could have raised it, and the program
-// cannot have missed the bytes while they were on their way. None of this needs a lock.
+// cannot have missed the bytes while they were on their way. That is shown only for a process with one
+// thread. None of this needs a lock.
 #pragma once
 
 #include "guest/socket/socket.hpp"
