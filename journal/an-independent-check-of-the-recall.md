@@ -3,7 +3,7 @@
 ## The problem
 
 [The recall](recall.md) had been tested only by its authors, and its models have one direction and no errors. So a model that had written none of it
-read the code for races, kept a record of its own, and checked the ported tests. All runs were on a machine of 32 cores with a load of 40 to 80.
+read the code for races, kept a record of its own, and checked the ported tests. All runs were on a machine of 32 cores with a load of 40 to 220.
 
 ## What was found
 
@@ -52,6 +52,14 @@ The outside soak has threads, epoll and Go, and 16 kinds of fault. Its first run
 Those went once the agent recalled from the child's socket, and the child waited for an agent's successor. It still resets connections in a partition of over 1.4 s, as the manual says. Twice a reader stood still for about a second
 while an agent was away, and we did not trace either. Its program that changes hands also ran against musl, with 9,499 changes and one reset, of a killed parent's child just after the agent's kill. Rings carried 1% of those bytes.
 
+## The last record
+
+At commits 0745bdb6 and 94123638, with a load of 180 to 210, the record had 10,412 conversations under 185 pairs of moves, 239 kills of the agent and 181 freezes. It had no breach.
+The outside soak, without partitions, had 10,590 ends and 9.8 GB, with no wrong byte, false end or needless reset. The shop again had 100% of its bytes on rings. Two things remain:
+
+- Of 378 errors for a crash, 13 took up to 2.3 s. In each the agent's supervisor had been killed too.
+- Twelve readers stood still for 0.7 to 1.3 s with bytes owed, two of them with no fault nearby. Several did so at the same moment, which suggests a lack of cores. But 35 s on plain TCP at a load of 163 had none, and we did not trace them.
+
 ## The ported tests
 
 We read every change to `tests` but for the models and the simulation. Two builds with a planted fault then showed which tests can still fail.
@@ -84,12 +92,13 @@ These verdicts come from reading each change. The tests that this check itself c
 |---|---|
 | `uwsgi_reload_truncates_downloads` | Accepted. A writer that waits is now always found waiting. It still passed with a guest that never widens a send buffer, which is another fault than its own |
 | `test_rerouting.py`, five cases of a recall through a map that has a program for sends | Weaker. The reset that they now allow or avoid has an open script, and a changed byte still fails |
-| The generated sequences, after a peer's kill and a change of hands | Weaker, and by more than is needed. In 48 cases of our own, a forked, passed or executed holder got exactly what TCP gives |
+| The generated sequences, after a peer's kill and a change of hands | Weaker, and by more than is needed. In 48 cases of our own, a forked, passed or executed holder got exactly what TCP gives. The excuse later grew to two more kinds of close, and two open scripts show what it hides |
 | The same, with one more edge and one repeated reset | Weaker. Neither can hide a lost byte |
 | `exec_after_upgrade_and_remove_resets`, `earlier_releases_program_is_reset_while_departed` | Weaker. A running program of 0.5.0 may get a reset, as the changelog says. A gap still fails |
 | `test_idle_child.py`, three cases of a killed parent beside a frozen agent | Weaker than in 0.5.0, since the agent must now come back. They ask for the right answer |
 | `interrupted_checkpoint_leaves_vm_departed`, `restart_in_backup_leaves_vm_departed` | Weaker only after the link is cut, and an open script has that |
 | `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier` | Its bytes are no longer in a ring. `killed_writers_bytes_miss_next_holder` covers that |
+| `childs_reset_reads_as_killed_parents_end` | It always failed once a child waited for a frozen agent. The agent now comes back, and a third case with no agent reaches the child's reset |
 | `hands.py --heirs` | Its count of ring users is easier to meet, since one-byte messages now count. Its checks of bytes are the same |
 | `apparmor_fails_fork_and_pidfd_getfd`, `StoppedRead.*`, `EndedChannel.*`, `Recall.ADeadWritersRunEndsOnItsHeirsSocket`, `shortened_go_deadline_fires_late`, `kernel_tls_keys_fail_after_fin`, `new_worker_forgets_ended_channels` and the other tests of upgrades | As strict or stricter, except that the first one's writer now waits in a call |
 
