@@ -12,4 +12,4 @@ So hundreds of segments waited for a delayed acknowledgement, and their overhead
 **What is left.** By reading, such a writer still waits for each delayed acknowledgement when its congestion window is full. A buffer that the program has sized, or that is at the limit for a process without privilege, can still fill.
 A reply over TCP now and then would cure all three, but needs a count in the reader.
 
-**Test.** `tests/bugs/sockets/tiny_segments_fill_send_buffer.py`
+**Test.** `test_tiny_segments_that_no_reply_acknowledges_leave_room` in `tests/programs/test_bulk.py`, which failed in two runs of two before the fix. The same programs as a bug script never showed it, and we did not find out why.

@@ -108,3 +108,30 @@ def test_an_event_loop_fills_its_ring_before_it_spills_for_a_reader_that_has_pau
     wait_until(lambda: bytes_on_ring_during_a_pause() > size, "a whole message to take the ring")
     writer.stdin.close()
     reader.finish()
+
+
+# Each end sends a byte and then reads one, on one new connection after another.
+IN_STEP = f"""
+import os, socket, sys
+listener = None if sys.argv[1:] else socket.create_server(("", {PORT}))
+for _ in range(300):
+    if os.fork() == 0:
+        c = listener.accept()[0] if listener else socket.create_connection((sys.argv[1], {PORT}))
+        c.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for _ in range(200):
+            try:
+                c.send(b"x", socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                print("refused", flush=True), c.send(b"x")
+            c.recv(1)
+        os._exit(0)
+    assert os.wait()[1] == 0
+"""
+
+
+def test_tiny_segments_that_no_reply_acknowledges_leave_room(make_lab):
+    """Now and then one direction stays on TCP, while the other has its ring."""
+    lab = make_lab(1, 2)
+    server = lab.serve("vm0", PORT, PYTHON, "-c", IN_STEP)
+    said = lab.run("vm1", PYTHON, "-c", IN_STEP, lab.addr("vm0")).stdout + server.finish()
+    assert "refused" not in said and lab.totals()["shm_bytes"] > 0
