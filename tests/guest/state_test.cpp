@@ -90,8 +90,7 @@ TEST(State, AForkedChildNeverTakesTheShortPathOnItsParentsSlot) {
 }
 
 TEST(State, APinnedSocketIsOfferedOnlyAfterItHasBeenConnectedAnew) {
-  EXPECT_FALSE(
-      reachable_from(kPinned, {Event::kDisconnect, Event::kClose}).contains(kOffered));
+  EXPECT_FALSE(reachable_from(kPinned, {Event::kDisconnect, Event::kClose}).contains(kOffered));
   EXPECT_EQ(after(kPinned, {Event::kDisconnect, Event::kOffer}), kOffered);
 }
 

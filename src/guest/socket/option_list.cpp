@@ -154,7 +154,7 @@ OptionKind kind_at_socket_level(int name, const void* value) {
 
 // Some releases of OpenSSL attach kernel TLS to every socket, and seldom give it keys. Until then it changes
 // no byte.
-constexpr std::string_view kTls{"tls", 4};
+constexpr std::string_view kTls{"tls\0", 4};
 
 bool names_tls(const Call& call) {
   char name[kTls.size()] = {};
