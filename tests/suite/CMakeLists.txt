@@ -3,7 +3,9 @@ set(ci ${PROJECT_SOURCE_DIR}/.ci)
 
 add_fixture(debian_kernel "import emulator\nemulator.unpacked_kernel()")
 add_fixture(debian_system "import debian_system\ndebian_system.fetched_packages()")
-add_fixture(releases "import releases\nfor commit in releases.RELEASES.values(): releases.build_of(commit)")
+foreach(release 0.4.0 0.5.0)
+  add_fixture(release-${release} "import releases\nreleases.build_of(releases.RELEASES['${release}'])")
+endforeach()
 
 add_test(NAME lint COMMAND ${ci}/lint ${CMAKE_BINARY_DIR})
 set_tests_properties(lint PROPERTIES LABELS lint TIMEOUT 36000)
