@@ -231,8 +231,11 @@ for line in sys.stdin:
 )
 def test_the_agent_ends_in_the_middle_of_recalls(make_lab, blow):
     lab = make_lab(1, 2)
-    lab.serve("vm0", PORT, PYTHON, "-c", NAPPING_GREETER, PORT)
-    client = lab.start("vm1", PYTHON, "-c", SPAWNER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
+    # Otherwise the rings that each blow cuts short count as losses, and later connections stay on TCP.
+    eager = {"NEARWIRE_EAGER": "1"}
+    lab.serve("vm0", PORT, PYTHON, "-c", NAPPING_GREETER, PORT, env=eager)
+    spawner = [PYTHON, "-c", SPAWNER, lab.addr("vm0"), PORT]
+    client = lab.start("vm1", *spawner, stdin=PIPE, stdout=PIPE, env=eager)
     begin = functools.partial(print, file=client.stdin, flush=True)
     blows, deadline = 0, time.monotonic() + 400
 

@@ -5,6 +5,7 @@ out again, the connection that has that socket's record by then is reset. Each r
 later, up to the child's next system call. `control` has no kill.
 """
 
+import fcntl
 import itertools
 import os
 import signal
@@ -25,7 +26,9 @@ def kill_in_leaving(parent, instructions):
         if (call, command) != (FILE_CONTROL, SET_LASTING_LOCK):
             return False
         with open(f"/proc/{parent.p.pid}/mem", "rb") as memory:
-            return os.pread(memory.fileno(), 16, lock + 8) == struct.pack("qq", RINGS_MARK, 2)
+            kind, start, length = struct.unpack("hxxxxxxqq", os.pread(memory.fileno(), 24, lock))
+        # The mark of unread bytes goes with it, if the agent has finished its recall by then.
+        return (kind, start) == (fcntl.F_UNLCK, RINGS_MARK) and length in (2, 3)
 
     child = tracing.stop_vfork_child(parent.p.pid, lambda: parent.tell(SPAWN), clears_rings_mark)
     tracing.run_to_call(child, clears_rings_mark)
