@@ -85,6 +85,7 @@ bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
   pollfd end{socket, POLLRDHUP, 0};
   if (poll(&end, 1, std::max(static_cast<int>(left.count()), 0)) <= 0) return false;
+  if (!owes_bytes(writer)) return false;  // recalled meanwhile, so the FIN may be that child's answer
   if (writer.shared().has_left()) return true;
   if ((end.revents & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
   change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);

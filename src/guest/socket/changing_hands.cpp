@@ -70,11 +70,11 @@ void take_over_from_dead_holder(Socket& socket, const wire::RecallSocket& reques
 }
 
 // Whether a relative may have a failed connection's last bytes, and would give them up (refill.hpp). One that
-// has become another program would not, and could not bear the signal.
+// has become another program would not, and could not bear the signal. No FIN passes a ring's bytes.
 bool may_await_refill(int descriptor) {
   return find_mark(descriptor, wire::kRingBytesMark) && tcp_state(descriptor) == TcpState::kClosed &&
-         queued_bytes(descriptor, FIONREAD) == 0 && find_mark(descriptor, wire::kSettledHolderMark) &&
-         !find_mark(descriptor, wire::kHandedOnMark);
+         queued_bytes(descriptor, FIONREAD) == 0 && !fin_hides_errors(descriptor) &&
+         find_mark(descriptor, wire::kSettledHolderMark) && !find_mark(descriptor, wire::kHandedOnMark);
 }
 
 bool awaits_bytes(const Socket& socket) {

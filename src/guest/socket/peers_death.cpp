@@ -32,6 +32,16 @@ bool has_had_others_bytes(const Socket& socket) {
          arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
 }
 
+// An heir's reset comes just behind an urgent byte (changing_hands.cpp), at which `splice` gives 0.
+bool has_stopped_before_reset(const Socket& socket) {
+  constexpr int kMilliseconds = 100;
+  pollfd end{socket.descriptor, 0, 0};
+  int error = 0;
+  return (poll_now(socket.descriptor, POLLPRI) & POLLPRI) != 0 &&
+         find_mark(socket.descriptor, wire::kRingBytesMark) && sys(SYS_poll, &end, 1, kMilliseconds) > 0 &&
+         get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) && error == ECONNRESET;
+}
+
 void end_rings_at_next_call(Socket& socket) {
   if (socket.slot.load() == nullptr || socket.has(Fact::kKernelHasEnded)) return;
   socket.note(Fact::kKernelHasEnded);
@@ -134,7 +144,9 @@ bool may_lack_ring_bytes(const Socket& socket) {
 }
 
 long error_for_skipped_bytes(Socket& socket) {
-  if (socket.has(Fact::kKnowsOfCut) || !may_lack_ring_bytes(socket)) return 0;
+  if (socket.has(Fact::kKnowsOfCut)) return 0;
+  if (!may_lack_ring_bytes(socket) && !(socket.holders.may_be_shared() && has_stopped_before_reset(socket)))
+    return 0;
   note_failed_read(socket);
   return -ECONNRESET;
 }

@@ -1,0 +1,46 @@
+"""While no agent runs, a reader exits on unread ring bytes, and their writer is killed. The reader's child begins a
+`splice`, and the writer's child then resets the connection."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import tracing
+from rig.commands import until
+from rig.lab import status
+from rig.pair import End, connect, need_ring_bytes
+
+SEND_TO, URGENT, SPLICE = 44, 1, "275 "
+SPLICER = """import errno, json, os
+try:
+    print(os.splice(0, os.pipe()[1], 100))
+except OSError as error:
+    print(json.dumps(errno.errorcode[error.errno]))
+"""
+
+
+def result_of_splice(is_outside_nearwire):
+    reader, writer = End("vm0"), End("vm1")
+    connect(reader, writer)
+    agent = status()
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        os.kill(agent["pid"], blow), os.kill(agent["worker_pid"], blow)
+    writer("c.send(bytes(100))")
+    need_ring_bytes(reader)
+    splicer = reader("os.fork() and os._exit(0)\nos.getpid()")
+    heir = writer("os.fork() and os.kill(os.getpid(), signal.SIGKILL)\nos.getpid()")
+    reader.p.wait(), writer.p.wait()
+    if is_outside_nearwire:
+        reader.tell(f"os.dup2(c.fileno(), 0), os.execve(sys.executable, ['python3', '-c', {SPLICER!r}], {{}})")
+    else:
+        reader.tell("os.splice(c.fileno(), os.pipe()[1], 100)")
+    until(lambda: Path(f"/proc/{splicer}/syscall").read_text().startswith(SPLICE), 20, "the splice")
+    tracing.seize(heir)
+    writer.tell("c.send(b'x')")
+    for _ in "begins", "ends":
+        tracing.run_to_call(heir, lambda call, *words: call == SEND_TO and words[3] & URGENT)
+    time.sleep(0.005)
+    tracing.let_go(heir)
+    print("expected: ECONNRESET\ncame:    ", came := reader.hear())
+    return came
