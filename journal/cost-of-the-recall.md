@@ -27,3 +27,13 @@ Every run is shown, in order. The first run of 0.5.0 with Larkspur had 1.3 cores
 
 The ranges of the two builds overlap, so these runs show neither a cost nor a gain. **On the stock shop a socket map is ahead of both, and it has the shorter tail on both workloads.**
 Large files did pay, and [have their own entry](large-files.md).
+
+## A dense host
+
+`bench dense --load 40` ran in the same way, with ab3088d6 in place of 8fda789c. It has 110 VMs of 4 workers, 50,000 expiring connections and a deploy. No time was stolen.
+
+| Path | Gain | p99 over TCP's | Bytes on rings | Failed requests |
+|---|---|---|---|---|
+| 0.5.0 | 1.22, 1.08, 1.01 | 0.97, 2.45, 2.67 | 78 to 81% | 4, 2, 0, against TCP's 1, 0, 0 |
+| The recall | 1.12, 1.06, 1.11 | 1.23, 1.47, 1.23 | 80 to 83% | None |
+| A socket map, beside the recall | 1.37, 1.33, 1.39 | 0.43, 0.54, 0.52 | | None |

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, register, route_to, two_vms, wait_for_path
@@ -75,13 +76,24 @@ def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_secon
                        "the firewall to reset whichever end sends first")
 
 
+def stop_between_exchanges(client):
+    """An answer that is left unread is recalled, and its connection then rests on TCP."""
+    pselect, process = "270 ", Path(f"/proc/{client.pid}")
+    client.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "State:\tT" in (process / "status").read_text(), "the client to stop")
+    if (process / "syscall").read_text().startswith(pselect):
+        return True
+    client.send_signal(signal.SIGCONT)
+    return False
+
+
 def test_a_firewall_remembers_a_connection_that_rests_on_rings(agent):
     """A probe that waited for the next heartbeat would come after the firewall's timeout."""
     two_vms(agent)
     add_forgetful_firewall(agent)
     client = start_echo(agent, "10.0.2.2")
     wait_for_path(agent, "a", "shm")
-    client.send_signal(signal.SIGSTOP)
+    wait_until(lambda: stop_between_exchanges(client), "a stop between two exchanges")
     time.sleep(10)
     client.send_signal(signal.SIGCONT)
     agent.cli("agent", "drain")
