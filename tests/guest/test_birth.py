@@ -1,0 +1,152 @@
+"""Connections take their slots by themselves, from their first request on (journal/birth.md)."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import PYTHON, wait_until
+
+PORT = 7000
+
+SERVER = """
+import select, socket, sys
+listener = socket.create_server(("", int(sys.argv[1])), backlog=4096)
+epoll, connections = select.epoll(), {}
+epoll.register(listener, select.EPOLLIN)
+while True:
+    for number, _ in epoll.poll():
+        if number == listener.fileno():
+            connection = listener.accept()[0]
+            connections[connection.fileno()] = connection
+            epoll.register(connection, select.EPOLLIN)
+        elif request := connections[number].recv(100):
+            connections[number].send(request)
+        else:
+            connections.pop(number).close()
+"""
+
+# Each line is an order, and is answered with the number of segments of data that TCP carried for it. The
+# server takes its events in order, so an answer on `first` shows that it has accepted what was dialled before.
+CLIENT = """
+import os, socket, sys
+dial = lambda: socket.create_connection(sys.argv[1:3])
+def ask(connection, requests):
+    segments = lambda: connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
+    total = lambda: sum(memoryview(segments()).cast("I"))
+    before = total()
+    for _ in range(requests):
+        connection.send(request := os.urandom(100))
+        assert connection.recv(100) == request
+    return total() - before
+def dial_ahead(count):
+    pool = []
+    for _ in range(count):
+        pool.append(dial())
+        ask(first, 3)
+    return pool
+def use_at_once(requests):
+    with dial() as connection:
+        return ask(connection, requests)
+first = dial()
+for line in sys.stdin:
+    exec(line)
+    print(answer, flush=True)
+"""
+
+
+class Client:
+    def __init__(self, lab):
+        lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT)
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.process = lab.start("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, **pipes)
+        self.await_rings("first")
+
+    def order(self, line):
+        print(line, file=self.process.stdin, flush=True)
+        answer = self.process.stdout.readline()
+        assert answer, self.process.output()
+        return int(answer)
+
+    def await_rings(self, connection):
+        wait_until(lambda: self.order(f"answer = ask({connection}, 20)") == 0, "rings")
+
+    def use_new_pool(self, size):
+        return self.order(f"pool = dial_ahead({size}); answer = sum(ask(each, 2) for each in pool)")
+
+
+def status_of(lab):
+    return json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+
+
+def test_a_connection_that_is_dialled_ahead_sends_nothing_over_tcp(lab):
+    client = Client(lab)
+    before = lab.totals()["paired_connections"]
+    assert client.use_new_pool(100) == 0
+    assert lab.totals()["paired_connections"] == before + 100
+    assert status_of(lab)["offers"] == 0
+
+
+def test_connections_that_are_used_at_once_have_one_exchange_on_tcp(lab):
+    client = Client(lab)
+    assert client.order("answer = sum(use_at_once(10) for _ in range(1000))") <= 3 * 1000
+    assert status_of(lab)["channels"] == 1, "slots are used again"
+
+
+def test_a_full_channel_gets_another(lab):
+    client = Client(lab)
+    client.use_new_pool(900)
+    wait_until(lambda: client.order("answer = sum(ask(each, 2) for each in pool)") == 0, "rings for all")
+    assert status_of(lab)["channels"] == 3
+
+
+def test_new_connections_need_no_agent(lab):
+    client = Client(lab)
+    status = status_of(lab)
+    agents = status["pid"], status["worker_pid"]
+    try:
+        for process in agents:
+            os.kill(process, signal.SIGSTOP)
+        assert client.use_new_pool(20) == 0
+    finally:
+        for process in reversed(agents):
+            os.kill(process, signal.SIGCONT)
+
+
+def test_a_successor_adopts_the_channel(lab):
+    client = Client(lab)
+    lab.cli("agent", "reload", "--state-dir", lab.state_folder("host0"))
+    assert client.order("answer = ask(first, 20)") == 0
+    assert client.use_new_pool(20) == 0
+    assert status_of(lab)["channels"] == 1
+
+
+def test_a_stale_view_gets_no_rings_and_a_reunion_does(lab):
+    client = Client(lab)
+    client.use_new_pool(20)
+    lab.migrate("vm1", "host1")
+    assert client.use_new_pool(20) == 20 * 4
+    assert client.order("answer = ask(first, 20)") == 40
+    lab.verify()
+    lab.migrate("vm1", "host0")
+    client.await_rings("first")
+    client.await_rings("pool[7]")
+
+
+def test_connections_of_one_request_stop_taking_slots(lab):
+    client = Client(lab)
+    before = lab.totals()["paired_connections"]
+    client.order("answer = sum(ask(dial_ahead(1)[0], 1) for _ in range(300))")
+    assert lab.totals()["paired_connections"] - before < 40
+    client.use_new_pool(1)
+    assert client.use_new_pool(20) == 0
+
+
+@pytest.mark.parametrize("switch", [["--port", PORT], ["--vm", "vm0"]], ids=["port", "vm"])
+def test_the_operators_switch_holds(lab, switch):
+    client = Client(lab)
+    lab.cli("agent", "tcp", *switch, "--state-dir", lab.state_folder("host0"))
+    wait_until(lambda: client.order("answer = ask(first, 20)") == 40, "TCP")
+    assert client.order("answer = ask(first, 2000)") == 4000
+    assert client.use_new_pool(20) == 20 * 4
