@@ -124,6 +124,15 @@ std::string check_bpf(const std::vector<std::filesystem::path>& folders) {
   return probe_bpf();
 }
 
+std::string check_tickets(const std::vector<std::filesystem::path>& folders) {
+  for (const auto& folder : folders) {
+    const nlohmann::json status = control::Client::if_running(folder).status();
+    if (const std::string refusal = status.value("tickets_refusal", ""); !refusal.empty())
+      base::fail("the agent of {} has no tickets: {}", status.value("host", ""), refusal);
+  }
+  return "every agent that has a cgroup is attached to it";
+}
+
 std::string check_backstop() {
   if (!backstop::is_attached()) {
     base::fail(
@@ -219,6 +228,9 @@ std::vector<Check> checks_of_host(const std::string& config_file,
        "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
       {"agent", kWarning, true, [=] { return check_agents(folders); },
        "Run systemctl start nearwire. Until then all connections use TCP."},
+      {"tickets", kWarning, true, [=] { return check_tickets(folders); },
+       "Set cgroup to a cgroup2 folder, on a kernel with CONFIG_CGROUP_BPF and CONFIG_DEBUG_INFO_BTF. Until "
+       "then the agent pairs each connection itself."},
       {"fleet", kFailed, true, [=] { return check_fleet(folders); },
        "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
       {"silences", kWarning, true, [=] { return check_silences(folders); },

@@ -7,3 +7,4 @@ add_test(NAME sockets COMMAND ${IN_OWN_SESSION} $<TARGET_FILE:sockets_test>)
 set_tests_properties(sockets PROPERTIES TIMEOUT 120 PROCESSORS 2)
 
 add_pytest(sockets.changing_hands test_changing_hands.py)
+add_pytest(sockets.tickets test_tickets.py)

@@ -30,6 +30,7 @@ std::vector<std::string> agent_command(const Lab& lab, Host host) {
   }
   words.insert(words.end(), {"--set", "fleet.listen=" + endpoint(host), "--set",
                              "fleet.key_file=" + lab.key_file().string()});
+  words.insert(words.end(), {"--set", "cgroup=" + lab.cgroup().string()});
   if (!peers.empty())
     words.insert(words.end(), {"--set", fmt::format("fleet.peers={}", fmt::join(peers, ","))});
   if (!lab.plan().budget.empty()) words.insert(words.end(), {"--budget", lab.plan().budget});

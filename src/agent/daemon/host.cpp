@@ -12,6 +12,7 @@
 #include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "sockets/tickets.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -43,6 +44,15 @@ std::map<std::string, std::string> files_to_publish(const Invocation& invocation
   return files;
 }
 
+// Returns why that has failed, or nothing.
+std::string attach_tickets(const std::string& cgroup) try {
+  if (!cgroup.empty()) sockets::attach_tickets(cgroup);
+  return {};
+} catch (const std::runtime_error& error) {
+  log::warning("tickets_refused", {{"error", error.what()}});
+  return error.what();
+}
+
 Respond responder(Server::Reply reply) {
   return [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
 }
@@ -66,6 +76,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
     : loop_(loop),
       state_folder_(briefing.invocation.state_folder),
       settings_(configuration.settings),
+      tickets_refusal_(attach_tickets(settings_.cgroup)),
       restarts_(briefing.restarts),
       handlers_(std::move(handlers)),
       store_(loop, briefing, totals_file, files_to_publish(briefing.invocation, configuration)),
@@ -206,6 +217,7 @@ void Host::report_status(std::function<std::string(const json&)> form, Server::R
                  {"pid", getppid()},
                  {"worker_pid", getpid()},
                  {"restarts", restarts_},
+                 {"tickets_refusal", tickets_refusal_},
                  {"home_cores", local_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},
                  {"granted_bytes", quotas_.memory->used.load()},

@@ -71,6 +71,7 @@ class Host {
   asio::io_context& loop_;
   std::filesystem::path state_folder_;
   Settings settings_;
+  std::string tickets_refusal_;
   uint64_t restarts_;
   Handlers handlers_;
   Store store_;

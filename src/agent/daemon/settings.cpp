@@ -166,6 +166,7 @@ const Key& key_named(const std::string& name) {
   static const std::map<std::string, Key> keys{
       {"name", single(&Settings::name, text)},
       {"budget", single(&Settings::budget, size_or_auto)},
+      {"cgroup", single(&Settings::cgroup, absolute_path_or_none)},
       {"homes", single(&Settings::homes, truth)},
       {"probe_seconds", {false, assign_probe_seconds}},
       {"restart_seconds", {false, assign_restart_seconds}},

@@ -17,6 +17,7 @@ struct Settings {
 
   std::string name;  // of the host
   int64_t budget = kAutomatic;
+  std::string cgroup;
   uint32_t probe_seconds = 30;
   bool homes = true;
   uint32_t restart_seconds = 60;
@@ -34,7 +35,7 @@ struct Settings {
   std::string fleet_second_key_file;
   std::string fleet_partition_ms = "1400";  // or "patient" or "never"
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, restart_seconds,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, cgroup, probe_seconds, homes, restart_seconds,
                                                 tcp_vms, tcp_ports, discovery_enabled, discovery_folder,
                                                 discovery_tenant, containers_by_default, metrics_listen,
                                                 log_level, fleet_listen, fleet_peers, fleet_key_file,
