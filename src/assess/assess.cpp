@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "assess/usage.hpp"
-#include "guest/socket/prospects.hpp"
 #include "sockets/traffic.hpp"
 #include "traffic/services.hpp"
 
@@ -25,8 +24,9 @@ constexpr uint64_t kWorthwhileSegments = 8;
 // A service whose connections end before they have paid for their rings stops offering them. One pays if it
 // lasts, or if it carries so many messages, with one more for each kBytesPerPoint. journal/forecast.md has
 // the measurements.
-constexpr double kLastingSeconds = guest::Prospects::kShortestLife / 1e3;
-constexpr double kMessagesToPay = 1.5 * guest::kPointsForSlot;
+constexpr double kLastingSeconds = 2;
+constexpr double kMessagesToPay = 60;
+constexpr double kBytesPerPoint = 16384;
 
 // One end of a connection.
 struct End {
@@ -167,7 +167,7 @@ class Peers {
 double points_in(const sockets::Traffic::Connection& life) {
   return sockets::messages_in({life.sent, life.segments}, life.segment_bytes) +
          sockets::messages_in({life.received, life.received_segments}, life.segment_bytes) +
-         static_cast<double>(life.sent + life.received) / guest::kBytesPerPoint;
+         static_cast<double>(life.sent + life.received) / kBytesPerPoint;
 }
 
 const char* class_of(const End& end, const End* peer, const Record& record) {

@@ -121,8 +121,7 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
 }
 
 bool Conntrack::is_helpers_port(uint16_t port) {
-  constexpr std::array kPorts{21, 1720, 1723, 5060, 6566, 6667};  // FTP, H.323, PPTP, SIP, SANE and IRC
-  return std::ranges::count(kPorts, port) != 0;
+  return std::ranges::count(kHelpersPorts, port) != 0;
 }
 
 std::set<Flow> Conntrack::helped(int family, uint16_t port) {

@@ -115,6 +115,30 @@ void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
   }
 }
 
+bool ChannelTable::provide(Party& one, Party& other) {
+  const HeldChannel::Ends ends{{{&one, wire::Offer::kLaneOfClaims}, {&other, wire::Offer::kLaneOfClaims}}};
+  for (const auto& either : {ends, {ends[1], ends[0]}}) {
+    const auto found = by_ends_.find(either);
+    if (found != by_ends_.end() && std::ranges::any_of(found->second, &HeldChannel::has_free_cell)) return true;
+  }
+  return make(ends) != nullptr;
+}
+
+Party* ChannelTable::partner_named(const Party& party, uint64_t name) const {
+  const auto found = by_party_.find(&party);
+  if (found == by_party_.end()) return nullptr;
+  for (const HeldChannel* channel : found->second.channels) {
+    for (const HeldChannel::End& end : channel->ends()) {
+      if (channel->is_claimed() && end.party->name == name) return end.party;
+    }
+  }
+  return nullptr;
+}
+
+void ChannelTable::count_joins() {
+  for (const auto& [id, channel] : channels_) channel->count_joins();
+}
+
 void ChannelTable::refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) {
   party.tell(wire::Refuse{.reason = static_cast<uint32_t>(Reason::kTooQuiet),
                           .token = offer.token,
@@ -189,9 +213,10 @@ std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::End
 HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   const std::optional<Pool::Floor> floor = affordable_floor(ends);
   if (!floor) return nullptr;
-  const ChannelName name{
+  ChannelName name{
       channel::kLayoutVersion,      next_id_++,    {ends[0].party->pid, ends[1].party->pid},
       {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
+  if (ends[0].lane == wire::Offer::kLaneOfClaims) name.names = {ends[0].party->name, ends[1].party->name};
   ChannelSupplier* const supplier = ends[0].party->vm.supplier;
   auto bells = supplier ? std::array<base::Descriptor, 2>() : bells_.make_two();
   base::Descriptor memfd = supplier ? base::Descriptor() : make_channel_memfd(name);
@@ -230,6 +255,9 @@ HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
 void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file,
                          std::array<Party*, 2> parties) {
   const HeldChannel::Ends ends{{{parties[0], name.lanes[0]}, {parties[1], name.lanes[1]}}};
+  for (const int side : {0, 1}) {
+    if (name.names[side] != 0) parties[side]->name = name.names[side];
+  }
   const int founder = founder_of(ends);
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
   channel.adopt();
@@ -273,6 +301,17 @@ void ChannelTable::recall(const Vm& vm, const wire::Recall& message) {
 void ChannelTable::recall(const Vm& vm, const wire::RecallSocket& message) {
   const auto found = vm.slots.find(message.cookie);
   if (found != vm.slots.end()) found->second.channel->recall_both(found->second.slot, found->second.side);
+  for (const Party* party : vm.parties) {
+    const auto own = by_party_.find(party);
+    if (own == by_party_.end()) continue;
+    for (HeldChannel* channel : own->second.channels) {
+      for (const int side : {0, 1}) {
+        const bool is_own = channel->ends()[side].party == party;
+        if (const auto slot = is_own ? channel->find_claimed(message.cookie, side) : std::nullopt)
+          channel->recall_both(*slot, side);
+      }
+    }
+  }
 }
 
 void ChannelTable::widen(Party& party, const wire::Widen& message) {

@@ -36,10 +36,15 @@ class ChannelTable {
   static void refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer);
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Party*, 2> parties, Pair pair);
+  // Sees that the two have a channel in which their connections can claim slots. False if there is no room.
+  bool provide(Party& one, Party& other);
+  // The process of that name, if the party has such a channel with it.
+  [[nodiscard]] Party* partner_named(const Party& party, uint64_t name) const;
+  void count_joins();
   void mapped(Party& party, const wire::Mapped& message);
   void grow(Party& party, const wire::Grow& message);
   void recall(const Vm& vm, const wire::Recall& message);
-  static void recall(const Vm& vm, const wire::RecallSocket& message);
+  void recall(const Vm& vm, const wire::RecallSocket& message);
   void widen(Party& party, const wire::Widen& message);
   void probe(Party& party, const wire::Probe& message);
   void unanswered(Party& party, const to_broker::Unanswered& message);

@@ -22,7 +22,9 @@ constexpr int64_t control_bytes(size_t slots) {
   const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
   const int64_t first = offsetof(Channel, later_ends) / kPage;
   const int64_t last = (offsetof(Channel, later_ends) + later * 2 * sizeof(channel::End) - 1) / kPage;
-  return (std::min(last_of_slots + 1, first) + last - first + 1) * kPage;
+  const int64_t for_cells = slots > Channel::kEarlyCells ? 2 : 0;
+  return std::min<int64_t>((std::min(last_of_slots + 1, first) + last - first + 1 + for_cells) * kPage,
+                           offsetof(Channel, pool));
 }
 static_assert(control_bytes(1) == HeldChannel::kFirstControlBytes);
 
@@ -51,6 +53,7 @@ HeldChannel::HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::s
       descriptors_(vm(funding.founder).descriptors),
       pool_(file_, commons.file_errands, accounts_of(ends, funding)),
       recalls_(std::make_shared<SlotRecalls>(commons.loop, file_, std::array{ends[0].party, ends[1].party})) {
+  if (is_claimed()) names_ = {ends[0].party->name, ends[1].party->name};
   for (const auto& notice : crash_notices_) notice->add(memory().header);
 }
 
@@ -70,17 +73,19 @@ void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> 
   memory().header.blocks_wanted.store(Pool::kFirstBlocks);
   pool_.found(floor);
   for (const uint32_t side : {0U, 1U})
-    ends_[side].party->tell(wire::Grant{.side = side, .channel = id_},
+    ends_[side].party->tell(wire::Grant{.side = side, .channel = id_, .peers_name = names_[1 - side]},
                             {file, by_side[side], by_side[1 - side]});
 }
 
 void HeldChannel::adopt() {
   pool_.adopt();
-  for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
-    add_lease(commons_.signer.read(memory(), id_, slot));
-  for (const uint32_t slot : live_slots()) {
+  for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot) {
+    if (!is_claimed()) add_lease(commons_.signer.read(memory(), id_, slot));
     for (const int side : {0, 1}) memory().end(slot, side).is_borrowed.store(0);
-    index_sockets(slot);
+  }
+  control_.add(cost_of_slots(slots()));
+  for (const uint32_t slot : live_slots()) {
+    if (!is_claimed()) index_sockets(slot);
     recalls_->take_over(ends_of(slot));
   }
 }
@@ -94,7 +99,47 @@ void HeldChannel::adopt_sealed() {
 }
 
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
-  return {&memory(), slot, static_cast<uint32_t>(side), leases_[slot].ends[side].cookie};
+  return {&memory(), slot, static_cast<uint32_t>(side), lease(slot).ends[side].cookie, {names_[side], names_[1 - side]}};
+}
+
+uint32_t HeldChannel::slots() const {
+  return is_claimed() ? channel::slots_ever_given(memory()) : leases_.size();
+}
+
+bool HeldChannel::is_live(uint32_t slot) const {
+  if (is_claimed()) return slot < channel::kSlots && !channel::Cell{memory().cell(slot).load()}.is_free();
+  return slot < leases_.size() && leases_[slot].is_live;
+}
+
+Lease HeldChannel::lease(uint32_t slot) const {
+  if (!is_claimed()) return slot < leases_.size() ? leases_[slot] : Lease{};
+  Lease found{is_live(slot), {}};
+  for (const int side : {0, 1}) {
+    const volatile channel::End& end = memory().end(slot, side);
+    found.ends[side] = {end.cookie, {end.ports[0], end.ports[1]}};
+  }
+  return found;
+}
+
+std::optional<uint32_t> HeldChannel::find_claimed(uint64_t cookie, int side) const {
+  for (uint32_t slot = 0, count = is_claimed() ? slots() : 0; slot < count; ++slot) {
+    const channel::End& end = memory().end(slot, side);
+    if (end.cookie == cookie && end.hold.load() == Hold::kAttached) return slot;
+  }
+  return std::nullopt;
+}
+
+// Some may be borrowed, so a few do not count.
+bool HeldChannel::has_free_cell() const {
+  return !memory().is_closed() && live_slots().size() < channel::kSlots - 8;
+}
+
+void HeldChannel::count_joins() {
+  if (!is_claimed() || memory().joins.load() == 0) return;
+  commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name, memory().joins.exchange(0));
+  commons_.with_new_connections.insert(id_);
+  control_.add(cost_of_slots(slots()));
+  unused_ticks_ = 0;
 }
 
 // A socket that has left one slot may have another by now.
@@ -109,18 +154,18 @@ void HeldChannel::index_sockets(uint32_t slot) {
 void HeldChannel::forget_sockets(uint32_t slot) {
   for (const int side : {0, 1}) {
     auto& index = vm(side).slots;
-    const auto found = index.find(leases_[slot].ends[side].cookie);
+    const auto found = index.find(lease(slot).ends[side].cookie);
     if (found != index.end() && found->second.channel == this && found->second.slot == slot)
       index.erase(found);
   }
 }
 
 std::vector<uint32_t> HeldChannel::live_slots() const {
-  std::vector<uint32_t> slots;
-  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    if (leases_[slot].is_live) slots.push_back(slot);
+  std::vector<uint32_t> live;
+  for (uint32_t slot = 0, count = slots(); slot < count; ++slot) {
+    if (is_live(slot)) live.push_back(slot);
   }
-  return slots;
+  return live;
 }
 
 void HeldChannel::add_lease(const Lease& lease) {
@@ -176,7 +221,7 @@ void HeldChannel::note_mapped(int side) {
 // Whatever Recall it sent since the adoption was lost too.
 void HeldChannel::settle_adopted_slots(int side) {
   for (const uint32_t slot : live_slots()) {
-    if (auto& hold = memory().end(slot, side).hold; hold.load() == Hold::kGranted) {
+    if (auto& hold = memory().end(slot, side).hold; hold.load() == Hold::kGranted && !is_claimed()) {
       seal_slot(memory(), slot);
       hold.store(Hold::kLeft);
     }
@@ -197,7 +242,7 @@ void HeldChannel::recall_both(uint32_t slot, int asker) {
 
 // Each end of an honest slot needs two at most. A guest that repeats itself must not queue them without end.
 bool HeldChannel::has_room_for_errand() const {
-  return std::cmp_less_equal(file_->slot_errands.load(), 4 * leases_.size());
+  return std::cmp_less_equal(file_->slot_errands.load(), 4 * slots());
 }
 
 void HeldChannel::widen(const wire::Widen& message) {
@@ -248,8 +293,9 @@ void HeldChannel::grow_to(uint32_t blocks, int payer) {
 }
 
 std::vector<Pair> HeldChannel::seal() {
-  const std::vector<uint32_t> slots = live_slots();
   memory().grants.unfinished.fetch_or(channel::Grants::kEnding);
+  const std::vector<uint32_t> slots = live_slots();
+  count_joins();
   const std::array is_dead{ends_[0].party->has_died, ends_[1].party->has_died};
   std::array<Sealing::Side, 2> sides{{{*ends_[0].party}, {*ends_[1].party}}};
   for (const int side : {0, 1}) {
@@ -272,27 +318,29 @@ std::vector<Pair> HeldChannel::seal() {
   // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time
   // only for those.
   if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
-  commons_.sealing.begin(id_, file_, leases_.size(), std::move(sides));
+  commons_.sealing.begin(id_, file_, this->slots(), std::move(sides));
   return std::exchange(waiting_, {});
 }
 
 // Idle connections have no unread bytes, so their slots are read only now and then, for a lost wire::Recall.
 void HeldChannel::recall_stalled() {
   constexpr uint32_t kLooksForAll = 8;
+  count_joins();
   if ((++looks_ + id_) % kLooksForAll != 0 && !recalls_->has_suspects() && pool_.is_all_free()) return;
   recalls_->begin_look();
   for (const uint32_t slot : live_slots()) recalls_->look_at(ends_of(slot));
 }
 
 uint32_t HeldChannel::tick_unused() {
+  const uint32_t count = slots();
   uint32_t slot = 0;
-  while (slot < leases_.size() && (!leases_[slot].is_live || channel::slot_is_vacated(memory(), slot)))
-    ++slot;
-  unused_ticks_ = slot < leases_.size() ? 0 : unused_ticks_ + 1;
+  while (slot < count && (!is_live(slot) || channel::slot_is_vacated(memory(), slot))) ++slot;
+  unused_ticks_ = slot < count ? 0 : unused_ticks_ + 1;
   return unused_ticks_;
 }
 
 void HeldChannel::audit() {
+  control_.add(cost_of_slots(slots()));
   if (file_->resident_bytes() > charged_bytes()) pool_.punch_strays();
 }
 
@@ -306,8 +354,7 @@ bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
     return ports.contains(offer.local.port) || ports.contains(offer.remote.port);
   };
   return std::ranges::any_of(
-             leases_,
-             [&](const Lease& lease) { return lease.is_live && std::ranges::any_of(lease.ends, in_end); }) ||
+             live_slots(), [&](uint32_t slot) { return std::ranges::any_of(lease(slot).ends, in_end); }) ||
          std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
 }
 

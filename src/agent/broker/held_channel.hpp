@@ -69,10 +69,15 @@ class HeldChannel {
   [[nodiscard]] Vm& vm(int side) const { return ends_[side].party->vm; }
   [[nodiscard]] bool is_enabled() const { return mapped_[0] && mapped_[1]; }
   [[nodiscard]] const Share& between_vms() const { return *between_vms_; }
+  // Whether its guests take the slots by themselves. All that the agent knows of those is then their word.
+  [[nodiscard]] bool is_claimed() const { return ends_[0].lane == wire::Offer::kLaneOfClaims; }
   Pool& pool() { return pool_; }
 
   // Whether one more connection fits. Now and then it frees the slots that both ends have left.
   bool make_room();
+  [[nodiscard]] bool has_free_cell() const;
+  // Takes note of the connections that have taken slots since the last call.
+  void count_joins();
   // Gives the pair a slot, at once or when both sides have mapped the channel. `make_room` must agree.
   void admit(const Pair& pair);
   // That side has mapped the channel, or has called this agent and still has it.
@@ -95,7 +100,11 @@ class HeldChannel {
   // Frees the pages that the channel should not have, if there are any.
   void audit();
 
-  [[nodiscard]] const std::vector<Lease>& leases() const { return leases_; }
+  // How many have ever been used.
+  [[nodiscard]] uint32_t slots() const;
+  [[nodiscard]] Lease lease(uint32_t slot) const;
+  // The slot in which that side has the socket attached.
+  [[nodiscard]] std::optional<uint32_t> find_claimed(uint64_t cookie, int side) const;
   [[nodiscard]] SlotEnd end_of(uint32_t slot, int side) const;
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] bool has_unread(int side) const;
@@ -107,7 +116,7 @@ class HeldChannel {
  private:
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
   [[nodiscard]] SlotRecalls::Ends ends_of(uint32_t slot) const { return {end_of(slot, 0), end_of(slot, 1)}; }
-  [[nodiscard]] bool is_live(uint32_t slot) const { return slot < leases_.size() && leases_[slot].is_live; }
+  [[nodiscard]] bool is_live(uint32_t slot) const;
   [[nodiscard]] std::vector<uint32_t> live_slots() const;
   void add_lease(const Lease& lease);
   // The bytes that so many slots in all would add to what the channel has paid for.
@@ -130,6 +139,7 @@ class HeldChannel {
   Pool pool_;
   std::shared_ptr<SlotRecalls> recalls_;  // until the seal
   std::array<std::shared_ptr<CrashNotice>, 2> crash_notices_{vm(0).crash_notice, vm(1).crash_notice};
+  std::array<uint64_t, 2> names_{};  // of the parties, if it is claimed
   std::array<bool, 2> mapped_{};
   std::vector<Pair> waiting_;
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out

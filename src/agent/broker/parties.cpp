@@ -8,7 +8,8 @@ Parties::Parties(asio::io_context& loop, const to_local::Line& local, const Quot
     : local_(local),
       channels_(loop, quotas.memory, totals, local, probe_interval, signer,
                 [this](Party& party, const wire::Offer& message) { pairing_.restore(party, message); }),
-      pairing_(loop, local, channels_, policy_, addresses) {}
+      pairing_(loop, local, channels_, policy_, addresses),
+      meetings_(loop, channels_, policy_) {}
 
 Party* Parties::find(SessionId session) const {
   const auto found = parties_.find(session);
@@ -60,11 +61,16 @@ void Parties::dismiss(Vm& vm) {
 
 void Parties::enforce(Policy policy) {
   policy_ = std::move(policy);
+  local_(to_local::KeepPorts{policy_.ports});
+  seal_forbidden();
+  pairing_.retry_all();
+}
+
+void Parties::seal_forbidden() {
   channels_.seal_if([&](const HeldChannel& link) {
     return policy_.drained || link.vm(0).is_among(policy_.vms) || link.vm(1).is_among(policy_.vms) ||
            link.carries_any_of(policy_.ports);
   });
-  pairing_.retry_all();
 }
 
 }  // namespace nearwire::agent

@@ -3,6 +3,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "agent/broker/meetings.hpp"
 #include "agent/broker/pairing.hpp"
 
 namespace nearwire::agent {
@@ -28,6 +29,11 @@ class Parties {
   }
   void hear(const to_broker::Resumed& /*message*/, Party& party) { channels_.resume(party); }
   void hear(const to_broker::Said& message, Party& party);
+  void hear(const to_broker::AskedToMeet& message, Party& party) {
+    party.name = message.own_name;
+    meetings_.hear(party, message.message);
+  }
+  void hear(const to_broker::PortsKept& /*message*/) { seal_forbidden(); }
   void hear(const to_broker::Ended& message, Party& party);
   void hear(to_broker::Found message);
   void hear(to_broker::FoundSealed message, Party& party) {
@@ -46,12 +52,14 @@ class Parties {
 
  private:
   void end(Party& party);
+  void seal_forbidden();
 
   const to_local::Line& local_;
   Policy policy_;
   std::unordered_map<SessionId, std::shared_ptr<Party>> parties_;
   ChannelTable channels_;
   Pairing pairing_;
+  Meetings meetings_;
 };
 
 }  // namespace nearwire::agent

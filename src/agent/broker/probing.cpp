@@ -62,7 +62,7 @@ void Probing::set_routes(uint64_t channel, std::set<Route> routes) {
 
 // A firewall or a translation that has lost a connection picks it up again only from the end that dialled.
 std::optional<Probing::Connection> Probing::connection_in(const HeldChannel& channel, uint32_t slot) {
-  if (slot >= channel.leases().size() || !channel.leases()[slot].is_live) return std::nullopt;
+  if (!channel.lease(slot).is_live) return std::nullopt;
   const channel::Channel& memory = channel.file()->memory();
   const auto& rings = memory.slots[slot].ring;
   if (channel::Tail{rings[0].tail.load() & rings[1].tail.load()}.sealed()) return std::nullopt;
@@ -76,7 +76,8 @@ std::optional<Probing::Connection> Probing::connection_in(const HeldChannel& cha
       memory.end(slot, dialler).has_dialled.load() != 0 || (is_attached(0) && is_attached(1)) ||
       std::ranges::any_of(
           rings, [](const channel::Ring& ring) { return channel::Tail{ring.tail.load()}.written() != 0; });
-  const auto& ends = channel.leases()[slot].ends;
+  if (!is_settled && channel.is_claimed()) return std::nullopt;
+  const auto ends = channel.lease(slot).ends;
   return Connection{
       slot,
       dialler,
@@ -86,7 +87,7 @@ std::optional<Probing::Connection> Probing::connection_in(const HeldChannel& cha
 
 Probing::Connections Probing::connections_of(const HeldChannel& channel) {
   Connections all;
-  for (uint32_t slot = 0; slot < channel.leases().size(); ++slot) {
+  for (uint32_t slot = 0, count = channel.slots(); slot < count; ++slot) {
     if (const auto connection = connection_in(channel, slot)) all.push_back(*connection);
   }
   return all;
@@ -96,7 +97,7 @@ void Probing::send(const HeldChannel& channel, const Connections& connections, C
   std::vector<Errand>& errands = states_.at(channel.id()).errands;
   std::erase_if(errands, [](const Errand& errand) { return errand.handle.expired(); });
   // A guest that repeats itself must not queue them without end.
-  if (errands.size() > 4 * channel.leases().size()) return;
+  if (errands.size() > 4 * size_t{channel.slots()}) return;
   for (const int side : {0, 1}) {
     std::vector<uint32_t> slots;
     std::vector<SlotEnd> senders;
@@ -244,6 +245,7 @@ void Probing::hold_round() {
   allowance_ = std::min(allowance_ + (last_round_ - last_round) / kToEarnProbe, kMostAllowance);
   const Clock::duration waited = last_round_ - std::exchange(first_change_, {}).value_or(last_round_);
   const Clock::duration patience = std::max(kPatienceAfterChange - waited, kLeastPatience);
+  for (const auto& [id, channel] : channels_) channel->count_joins();
   std::erase_if(commons_.with_new_connections,
                 [this](uint64_t id) { return see_to_new_connections(*channels_.at(id)); });
   const auto has_changed = [&](const Route& route) {
@@ -270,7 +272,7 @@ void Probing::hold_round() {
 
 void Probing::hear(const to_broker::Unanswered& message, HeldChannel& channel) {
   const auto is_silent = [&](const Connection& each) {
-    return std::ranges::count(message.cookies, channel.leases()[each.slot].ends[each.dialler].cookie) != 0;
+    return std::ranges::count(message.cookies, channel.lease(each.slot).ends[each.dialler].cookie) != 0;
   };
   Connections silent = connections_of(channel);
   std::erase_if(silent, std::not_fn(is_silent));
@@ -299,7 +301,7 @@ void Probing::block(HeldChannel& channel, const std::function<bool(const Connect
       return !errand.handle.expired() && std::ranges::binary_search(errand.slots, each.slot);
     };
     if (!is_silent(each) && std::ranges::none_of(state.errands, awaits_verdict)) continue;
-    for (const int side : {0, 1}) channel.vm(side).blocked.add(channel.leases()[each.slot].ends[side].cookie);
+    for (const int side : {0, 1}) channel.vm(side).blocked.add(channel.lease(each.slot).ends[side].cookie);
     ++count;
   }
   log::info("connections_blocked",

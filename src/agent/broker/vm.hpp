@@ -119,6 +119,7 @@ struct Party : std::enable_shared_from_this<Party> {
   std::shared_ptr<MemoryGroup> memory_group;  // known before it has an offer or a channel
   Clock::time_point began = Clock::now();     // and so the VM has been here since
   bool has_died = false;
+  uint64_t name = 0;  // by its tickets, once it has a channel by them or has asked for one
 };
 
 }  // namespace nearwire::agent

@@ -106,10 +106,10 @@ void RunningTotals::add_tcp_by_cause(const std::string& vm, size_t cause, uint64
   for (Figures* figures : {&book_->host, &account(vm)}) figures->tcp_bytes_by_cause.at(cause) += bytes;
 }
 
-void RunningTotals::add_pairing(const std::string& one_vm, const std::string& other_vm) {
-  ++book_->host.paired_connections;
-  ++account(one_vm).paired_connections;
-  if (other_vm != one_vm) ++account(other_vm).paired_connections;
+void RunningTotals::add_pairing(const std::string& one_vm, const std::string& other_vm, uint32_t count) {
+  book_->host.paired_connections += count;
+  account(one_vm).paired_connections += count;
+  if (other_vm != one_vm) account(other_vm).paired_connections += count;
 }
 
 std::map<std::string, Figures> RunningTotals::vms() const {

@@ -58,7 +58,7 @@ class RunningTotals {
   void add_ring_writes(const std::string& vm, uint64_t writes, uint64_t bytes);
   void add_spin(const std::string& vm, uint64_t nanoseconds);
   void add_tcp_by_cause(const std::string& vm, size_t cause, uint64_t bytes);
-  void add_pairing(const std::string& one_vm, const std::string& other_vm);
+  void add_pairing(const std::string& one_vm, const std::string& other_vm, uint32_t count = 1);
 
   [[nodiscard]] const Figures& host() const { return book_->host; }
   [[nodiscard]] std::map<std::string, Figures> vms() const;

@@ -50,7 +50,10 @@ class Host {
   void repair();
   void look_after_containers() { registrar_.look_after_containers(); }
   void look_for_socket_maps() { local_.look_for_socket_maps(); }
-  void count_bytes() { local_.count(); }
+  void count_bytes() {
+    local_.count();
+    broker_.parties.channels().count_joins();
+  }
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
   void close(bool has_successor, bool leaves_channels, std::function<void()> done);
   // Returns the records, as Store::close does.

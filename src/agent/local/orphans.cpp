@@ -26,8 +26,11 @@ bool is_side_of(const Process& process, pid_t side) {
 std::vector<SlotEnd> ends_of(uint32_t side, const ChannelName& name, channel::Channel& memory,
                              const LeaseSigner& signer) {
   std::vector<SlotEnd> ends;
-  for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot)
-    ends.push_back({&memory, slot, side, signer.read(memory, name.id, slot).ends[side].cookie});
+  for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot) {
+    const uint64_t cookie = name.names[0] != 0 ? memory.end(slot, side).cookie
+                                               : signer.read(memory, name.id, slot).ends[side].cookie;
+    ends.push_back({&memory, slot, side, cookie, {name.names[side], name.names[1 - side]}});
+  }
   return ends;
 }
 
@@ -64,8 +67,8 @@ bool seal_channel(const Process& process, const ChannelName& name,
                   const std::shared_ptr<channel::Channel>& mapped, const LeaseSigner& signer,
                   HeirSearch& search) {
   channel::Channel& memory = *mapped;
-  const uint32_t slots = channel::slots_ever_given(memory);
   memory.grants.unfinished.fetch_or(channel::Grants::kEnding);
+  const uint32_t slots = channel::slots_ever_given(memory);
   std::array<bool, 2> has_died{};
   for (const int side : {0, 1}) {
     has_died[side] = !is_sealed(memory) && slots > 0 && name.pids[side] != kUnderOtherKernel &&

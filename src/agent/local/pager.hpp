@@ -28,6 +28,7 @@ class Pager {
     post(notices);
     ring_bell(bell_.get());
   }
+  [[nodiscard]] int bell() const { return bell_.get(); }
   // For two pagers of one process.
   void swap_bells(Pager& other) { std::swap(bell_, other.bell_); }
 

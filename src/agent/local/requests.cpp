@@ -18,7 +18,7 @@ bool is_valid(const wire::Hello& hello) {
 }
 
 bool is_valid(const wire::Offer& offer) {
-  return offer.descriptor >= 0 && sockets::Endpoint::from(offer.local).address.family() ==
+  return offer.descriptor >= 0 && offer.lane != wire::Offer::kLaneOfClaims && sockets::Endpoint::from(offer.local).address.family() ==
                                       sockets::Endpoint::from(offer.remote).address.family();
 }
 
@@ -44,6 +44,10 @@ bool is_valid(const wire::Widen& widen) {
 
 bool is_valid(const wire::Probe& probe) {
   return probe.side < 2 && probe.slot < channel::kSlots;
+}
+
+bool is_valid(const wire::Meet& meet) {
+  return meet.name != 0;
 }
 
 bool is_valid(const wire::Challenge& /*challenge*/) {
@@ -81,6 +85,8 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       return parse_as<wire::Widen>(bytes, descriptors == 0);
     case wire::Type::kProbe:
       return parse_as<wire::Probe>(bytes, descriptors == 0);
+    case wire::Type::kMeet:
+      return parse_as<wire::Meet>(bytes, descriptors == 0);
     case wire::Type::kChallenge:
       return parse_as<wire::Challenge>(bytes, descriptors == 0);
     default:

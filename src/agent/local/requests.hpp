@@ -18,7 +18,7 @@ struct Nothing {};  // no message has come yet
 
 using Request =
     std::variant<Malformed, Ended, Unknown, Nothing, wire::Hello, wire::Offer, wire::Mapped, wire::Grow,
-                 wire::Recall, wire::RecallSocket, wire::Challenge, wire::Widen, wire::Probe>;
+                 wire::Recall, wire::RecallSocket, wire::Challenge, wire::Widen, wire::Probe, wire::Meet>;
 
 // A message, if it is long enough and its versions, ranges and number of descriptors are all right. Otherwise
 // Malformed, or Unknown.

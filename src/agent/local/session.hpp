@@ -72,6 +72,7 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
     return read_socket_records(mailbox_file_.get(), count);
   }
 
+  uint64_t name = 0;  // of its process, once that has asked to meet another
   bool is_group_named = false;          // to the broker
   std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
 

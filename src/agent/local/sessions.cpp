@@ -3,6 +3,7 @@
 #include "agent/local/recalls.hpp"
 #include "base/log.hpp"
 #include "protocol/channel/waking.hpp"
+#include "sockets/tickets.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -53,6 +54,7 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().agent_features.store(wire::Mailbox::kAgentFeatures);
   session->mailbox().seconds_to_leave.store(0);
   session->mailbox().mapless_at.store(0);  // it may be of another machine
+  session->mailbox().tcp_ports.assign(tcp_ports_);
   site.sessions.insert(session);
   sessions_.emplace(session->id(), session.get());
   site.idle_guests.remove(pid);
@@ -94,7 +96,12 @@ void Local::said(Session& session, const Request& request) {
       name_group(session);
       session.note_urgency(is_urgent(message));
     }
-    if constexpr (std::is_constructible_v<decltype(to_broker::AskedRecall::message), Message>) {
+    if constexpr (std::is_same_v<Message, wire::Meet>) {
+      name_group(session);
+      session.note_urgency(true);
+      if (session.name == 0) session.name = sockets::look_at_ticket(session.pager()->bell()).name;
+      broker_(to_broker::AskedToMeet{session.id(), session.name, message});
+    } else if constexpr (std::is_constructible_v<decltype(to_broker::AskedRecall::message), Message>) {
       session.note_urgency(true);
       broker_(to_broker::AskedRecall{session.site().id, message});
     } else if constexpr (std::is_constructible_v<decltype(to_broker::Said::message), Message>) {
@@ -179,6 +186,13 @@ void Local::act(to_local::Examine& message, Site& site) {
 
 void Local::act(to_local::Arrival& message) {
   for (const Session* session : told_of_far_) session->mailbox().mark_arrival(message.address_hash);
+}
+
+void Local::act(to_local::KeepPorts& message) {
+  message.ports.insert(sockets::Conntrack::kHelpersPorts.begin(), sockets::Conntrack::kHelpersPorts.end());
+  if (std::exchange(tcp_ports_, message.ports) == message.ports) return;
+  for (const auto& [id, session] : sessions_) session->mailbox().tcp_ports.assign(tcp_ports_);
+  broker_(to_broker::PortsKept{});
 }
 
 void Local::act(to_local::Tell& message, Session& session) {

@@ -84,6 +84,11 @@ struct Arrival {
   uint32_t address_hash;
 };
 
+// The ports that the operator keeps on TCP. Answered by PortsKept, once every mailbox has them.
+struct KeepPorts {
+  std::set<uint16_t> ports;
+};
+
 // About offers. Answered by Examined.
 struct Examine {
   struct Item {
@@ -100,7 +105,7 @@ struct Examine {
 // About a session.
 struct Tell {
   SessionId session;
-  std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far> message;
+  std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far, wire::Decline> message;
   Enclosures enclosures{};
   uint64_t cookie = 0;  // with an Attach: of its socket
 };
@@ -154,7 +159,7 @@ struct EndSeal {
 
 using Message = std::variant<AddVm, DropVm, TakeDoor, OpenDoor, ShutDoor, Dismiss, SealOrphans, Recover,
                              AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, Recall, Wake, Probe, Widen,
-                             BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks>;
+                             BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks, KeepPorts>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_local
@@ -187,6 +192,7 @@ struct NetworkChanged {
   VmId vm;
 };
 struct HostsNetworkChanged {};
+struct PortsKept {};
 
 // What the kernel says of one offer.
 struct Finding {
@@ -239,6 +245,11 @@ struct Said {
   SessionId session;
   std::variant<wire::Offer, wire::Mapped, wire::Grow, wire::Widen, wire::Probe> message;
 };
+struct AskedToMeet {
+  SessionId session;
+  uint64_t own_name;  // by the kernel, or 0
+  wire::Meet message;
+};
 // It may come from a process that has no session.
 struct AskedRecall {
   VmId vm;
@@ -257,7 +268,7 @@ struct Unanswered {
 
 using Message =
     std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged, Examined,
-                 Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended, Unanswered>;
+                 Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended, Unanswered, AskedToMeet, PortsKept>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

@@ -93,7 +93,9 @@ std::unordered_set<uint64_t> Explainer::leased_sockets(const Parties& parties, c
   std::unordered_set<uint64_t> cookies;
   for (const Party* party : vm.parties) {
     for (const HeldChannel* channel : parties.channels().of(*party)) {
-      for (const Lease& lease : channel->leases()) {
+      for (uint32_t slot = 0, count = channel->slots(); slot < count; ++slot) {
+        const Lease lease = channel->lease(slot);
+        if ((channel->file()->memory().cell(slot).load() & channel::Cell::kOpen) != 0) continue;
         for (const int side : {0, 1}) {
           if (lease.is_live && channel->ends()[side].party == party) cookies.insert(lease.ends[side].cookie);
         }

@@ -134,7 +134,7 @@ std::function<json()> report_figures(const Broker& broker, const RunningTotals& 
   snapshot->channels.reserve(channels.all().size());
   for (const auto& [id, link] : channels.all()) {
     snapshot->channels.push_back({link->file(),
-                                  static_cast<uint32_t>(link->leases().size()),
+                                  link->slots(),
                                   {currents.at(&link->vm(0)), currents.at(&link->vm(1))}});
   }
   for (const HeldChannel* ended : channels.ended()) snapshot->ended.push_back(ended->file());

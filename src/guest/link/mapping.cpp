@@ -35,6 +35,17 @@ constexpr size_t kPartOfUnusedSpace = 4;
 
 size_t address_space;  // what all of `mappings` take
 
+// Of the live mappings' other sides, or 0. They lie apart, so that a search touches few lines.
+uint64_t peers_names[kMaxMappings];
+Atomic<uint32_t> names_in_use;
+
+void set_peers_name(const Mapping& mapping, uint64_t name) {
+  uint64_t& own = peers_names[index_of(mapping)];
+  if (own == name) return;
+  names_in_use.store(names_in_use.load() + (name != 0 ? 1 : -1));
+  own = name;
+}
+
 size_t bytes_with(uint32_t blocks) {
   return kControlBytes + size_t{blocks} * channel::kBlockBytes;
 }
@@ -105,6 +116,7 @@ void lock_bell(Mapping& mapping) {
 }
 
 void close_bells(Mapping& mapping) {
+  set_peers_name(mapping, 0);
   close_private(mapping.bell);
   if (mapping.joins_two_kernels) {
     mapping.device_bell.close();
@@ -213,6 +225,7 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
     if (mapping->in_use) {
       ring_futex_flags = mapping->joins_two_kernels ? FUTEX_PRIVATE_FLAG : 0;
       live_mappings.add(index_of(*mapping));
+      set_peers_name(*mapping, grant.peers_name);
     } else {
       clear(*mapping);
     }
@@ -229,6 +242,18 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
     if (mapping.id == id && mapping.side == side) found = &mapping;
   });
   return found;
+}
+
+Mapping* next_mapping_with(uint64_t name, const Mapping* last) {
+  const uint32_t reach = mappings_reach.load();
+  for (uint32_t index = last != nullptr ? index_of(*last) + 1 : 0; index < reach; ++index) {
+    if (peers_names[index] == name) return &mappings[index];
+  }
+  return nullptr;
+}
+
+bool has_met_anyone() {
+  return names_in_use.load() != 0;
 }
 
 void map_ahead_of_growth() {

@@ -141,11 +141,16 @@ inline void ring_bell(int bell) {
 // RLIMIT_AS, which anyone may change at any time.
 size_t address_space_limit();
 
+// Whether any live mapping has a name for its other side.
+bool has_met_anyone();
+
 // The rest need process_lock.
 
 // Takes over the three descriptors of a Grant. Null if there is no room.
 Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int session);
 Mapping* find_mapping(uint64_t id, uint32_t side);
+// The live ones whose other side has that name, each after the last. Null begins and ends them.
+Mapping* next_mapping_with(uint64_t name, const Mapping* last);
 // For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
 // have.
 void map_ahead_of_growth();

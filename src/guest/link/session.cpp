@@ -6,9 +6,11 @@
 
 #include "guest/link/far_addresses.hpp"
 #include "guest/link/home.hpp"
+#include "guest/link/meeting.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"
+#include "protocol/wire/ticket.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -71,6 +73,10 @@ bool send_hello() {
   if (mailbox_file < 0) return false;
   mailbox->is_tied.store(listen_for_rousing() ? 1 : 0);
   mailbox->bell_descriptor.store(bell);
+  // The agent reads the process's name there.
+  wire::ask_for_ticket(wire::Question::kSign, [](void* value, socklen_t* size) {
+    sys(SYS_getsockopt, bell, SOL_SOCKET, SO_COOKIE, value, size);
+  });
   const wire::Hello hello{.wire_version = wire::kVersion,
                           .layout_version = channel::kLayoutVersion,
                           .keeps_channels = !live_mappings.empty()};
@@ -174,6 +180,7 @@ bool has_agent() {
 }
 
 void close_session() {
+  forget_strangers();
   forget_far_addresses();
   close_private(stranger);
   close_private(agent);
@@ -183,6 +190,7 @@ void close_session() {
 
 void forget_session() {
   forget_mappings();
+  forget_strangers();
   forget_far_addresses();
   close_private(stranger);
   close_private(agent);

@@ -63,6 +63,7 @@ union AgentMessage {
   wire::Attach attach;
   wire::Refuse refuse;
   wire::Far far;
+  wire::Decline decline;
 };
 // Empty if nothing is queued. If the agent's end is closed too, this closes the session, and posts the notice
 // kOffersLost.

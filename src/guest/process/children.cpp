@@ -134,7 +134,6 @@ void before_exit() {
     // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).
     for (Socket& socket : sockets) {
       if (!is_connection(socket)) continue;
-      close_account_if_paid(socket);
       if (is_kernels_alone(socket)) {
         reset_if_bytes_are_coming(socket);
         continue;

@@ -95,7 +95,6 @@ long listen_on(Socket& socket, const Call& call) {
   const Locked process(process_lock);
   advance(socket, Event::kOfferEnds);
   advance(socket, Event::kListen);
-  begin_service(socket);
   return result;
 }
 

@@ -80,10 +80,11 @@ void end_rings_that_relatives_await() {
 
 void read_messages() {
   while (const auto message = receive_from_agent()) {
-    if (message->type == wire::Type::kGrant) listen_for_seals();
+    if (message->type == wire::Type::kGrant) listen_for_seals(), accept_channel(message->grant.peers_name);
+    if (message->type == wire::Type::kDecline) accept_decline(message->decline.name);
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
-    if (message->type == wire::Type::kFar) note_far(message->far.address_hash);
+    if (message->type == wire::Type::kFar && message->far.address_hash != 0) note_far(message->far.address_hash);
   }
 }
 
@@ -112,7 +113,7 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kGrowth)) map_ahead_of_growth();
   if (has(Mailbox::kMessages | Mailbox::kHungUp | Mailbox::kAgentGone)) read_messages();
   // After the messages, which may say of the same address that it is far.
-  if (has(Mailbox::kArrivals)) make_held_offers(Arrivals());
+  if (has(Mailbox::kArrivals)) note_arrivals(Arrivals());
   // The agent's successor gives out no slots in the process's channels until it has called. And it counts the
   // process's bytes only in a session, which a write on the direct path would never begin.
   if (has(Mailbox::kHungUp) && begin_session()) {

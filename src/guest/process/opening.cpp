@@ -15,6 +15,7 @@
 #include "guest/process/redial.hpp"
 #include "guest/process/reserved_numbers.hpp"
 #include "guest/process/unseen_close.hpp"
+#include "guest/socket/claims.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -50,7 +51,11 @@ void follow_new_socket(long descriptor, Holders::Start start, const Socket* list
   front::catch_all_calls();
   examine_earlier_files(descriptor);
   // Before the lock, which every thread that connects or closes needs.
-  const uint64_t cookie = may_follow_descriptors() ? cookie_of(static_cast<int>(descriptor)) : 0;
+  // A dialler signs at once, so that its acceptor finds its name.
+  const auto number = static_cast<int>(descriptor);
+  const uint64_t cookie = !may_follow_descriptors()             ? 0
+                          : start == Holders::Start::kMadeToDial ? ask_for_ticket(number, wire::Question::kSign).cookie
+                                                                 : cookie_of(number);
   const Locked locked(process_lock);
   Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, start);
   if (socket == nullptr || listener == nullptr) return;
@@ -252,8 +257,6 @@ long connect_socket(const Call& call) {
   if (result != 0 && result != -EINPROGRESS) return result;
   if (Socket* socket = socket_at(call.arg[0])) {
     forget_earlier_failure(*socket);
-    note_destination(*socket, &address,
-                     address.sin6_family == AF_INET ? offsetof(sockaddr_in, sin_zero) : size);
   }
   offer_if_eager(call.arg[0]);
   return result;
@@ -276,7 +279,6 @@ Socket* adopt_socket(int descriptor) {
   if (state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
-  begin_service(*socket);
   return socket;
 }
 

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "guest/socket/offers.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"
@@ -275,11 +276,13 @@ long receive_buffers(Socket& socket, const Call& call, Buffers& buffers) {
 }  // namespace
 
 long receive_into_buffers(Socket& socket, const Call& call) {
+  seek_slot_if_new(socket, Ahead::kOfRead);
   Buffers buffers(call, true);
   return receive_buffers(socket, call, buffers);
 }
 
 long send_from_buffers(Socket& socket, const Call& call) {
+  seek_slot_if_new(socket, Ahead::kOfWrite);
   Buffers buffers(call, false);
   return send_buffers(socket, call, buffers);
 }

@@ -70,7 +70,8 @@ class Holders {
   wire::References claim(File& socket, Census census);
   // When the offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
   // the socket has a kRingsMark, and may take the slot.
-  bool confirm_alone(File& socket);
+  // A ticket that has just shown the cookie spares a look at that.
+  bool confirm_alone(File& socket, bool has_shown_cookie = false);
 
   // When the process gains a descriptor or a registration. For the latter the socket's watches_lock will do.
   void forget_claim() { has_claim_ = false; }

@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/time.h>
 
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/option_list.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/run.hpp"
@@ -87,6 +89,34 @@ void load_blocking(Socket& socket) {
   socket.in.nonblocking = (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
 }
 
+void load_options(Socket& socket) {
+  load_read_options(socket);
+  load_send_timeout(socket);
+  load_ring_limit(socket);
+  get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.options.on_close);
+  socket.options.reports_queue = reports_queue(socket.descriptor);
+}
+
+void take_plain_options(Socket& socket, const wire::Ticket& ticket) {
+  socket.in.nonblocking = ticket.is_nonblocking != 0;
+  socket.options = {Deadline::kNever, Deadline::kNever, {}, false, false, false};
+  set_ring_limit_by(socket, ticket.send_buffer, false, 0);
+}
+
+// Counts of zero need no proof that TCP is empty.
+void take_counts(Socket& socket, const wire::Ticket& ticket) {
+  Rerouting& rerouting = socket.flow.rerouting;
+  rerouting.taken_origin = 0;
+  rerouting.sent_origin = ticket.has_dialled;  // its SYN
+  rerouting.last_taken = rerouting.last_sent = {};
+  rerouting.has_sent_nothing = ticket.sent == 0;
+  socket.in.tcp.learn(ticket.taken);
+  socket.in.tcp.is_confirmed = ticket.taken == 0 && ticket.has_unread == 0;
+  socket.in.is_run_proved.store(socket.in.tcp.is_confirmed);
+  socket.out.tcp.learn(ticket.sent);
+  socket.out.ring.publish_sent(ticket.sent);
+}
+
 }  // namespace
 
 void forget_earlier_failure(Socket& socket) {
@@ -138,7 +168,7 @@ void seal_at_once(Socket& socket, channel::Slot& slot) {
   post_news(socket, SocketNews::kUnsettled);
 }
 
-// The count goes up before the slot is read. `take_slot` sets the slot before anything reads the count.
+// The count goes up before the slot is read. `enter_slot` sets the slot before anything reads the count.
 bool begin_kernel_wait(Socket& socket) {
   socket.kernel_waiters.fetch_add(1);
   channel::Slot* slot = socket.slot.load();
@@ -155,9 +185,7 @@ void end_kernel_wait(Socket& socket) {
   end_turn(socket, socket.in.turn);
 }
 
-bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
-  const TurnsIfFree turns(socket, kMillisecond);
-  if (!turns) return false;
+void enter_slot(Socket& socket, Mapping& mapping, uint32_t slot_index, const wire::Ticket* ticket) {
   channel::Slot& slot = mapping.shared->slots[slot_index];
   hold(mapping);
   socket.mapping = &mapping;
@@ -170,20 +198,23 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.out.tcp.forget();
   socket.kernel_news = {};
   forget_earlier_failure(socket);
-  load_read_options(socket);
-  load_send_timeout(socket);
-  load_ring_limit(socket);
+  socket.flow.rerouting.has_sent_nothing = false;
+  const bool is_plain = ticket != nullptr && ticket->is_plain != 0;
+  is_plain ? take_plain_options(socket, *ticket) : load_options(socket);
+  // A call that is in the kernel could move the counts.
+  if (is_plain && !socket.offering.is_old && socket.in.tcp.calls + socket.out.tcp.calls == 0)
+    take_counts(socket, *ticket);
   channel::End& own = own_end(socket);
   own.descriptor.store(socket.descriptor);
-  own.has_dialled.store(socket.holders.dials() ? 1 : 0);
+  own.has_dialled.store_release(ticket != nullptr ? ticket->has_dialled : socket.holders.dials() ? 1 : 0);
+  const linger& programs = socket.options.on_close;
+  own.always_resets.store_release(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
   own.hold.store(channel::Hold::kAttached);
   mapping.sockets.set(slot_index, &socket);
   socket.slot.store(&slot);
-  load_linger(socket);
   advance(socket, Event::kTakeSlot);
   socket.slots_taken_before = slots_taken.fetch_add(1) + 1;
-  post_news(socket, SocketNews::kTookSlot);
-  return true;
+  post_news(socket, SocketNews::kTookSlot | (slot_is_spent(socket) ? SocketNews::kUnsettled : 0));
 }
 
 // Whatever cannot be opened here is opened by its next slow call. A call that is in the kernel may be waiting
@@ -191,8 +222,8 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
 void open_rings(Socket& socket) {
   if (!socket.is(State::kRing)) return;
   const TurnsIfFree turns(socket, 0);
-  if (!turns || socket.in.tcp.calls + socket.out.tcp.calls != 0 || may_have_direct_call(socket, Use::kAny))
-    return;
+  if (!turns || socket.in.tcp.calls + socket.out.tcp.calls != 0) return;
+  if (!(socket.in.tcp.known && socket.out.tcp.known) && may_have_direct_call(socket, Use::kAny)) return;
   if (!socket.out.tcp.known) open_outgoing(socket);
   if (socket.kernel_waiters.load() == 0) open_incoming(socket);
 }

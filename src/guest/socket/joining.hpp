@@ -3,6 +3,7 @@
 
 #include "guest/socket/socket.hpp"
 #include "guest/socket/tcp_state.hpp"
+#include "protocol/wire/ticket.hpp"
 
 namespace nearwire::guest {
 
@@ -28,8 +29,8 @@ void end_kernel_wait(Socket& socket);
 
 // The rest need process_lock.
 
-// For a socket in State::kOffered. False if another thread keeps a turn, and then nothing has changed.
-bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot);
+// With both turns, in which any `ticket` was read.
+void enter_slot(Socket& socket, Mapping& mapping, uint32_t slot, const wire::Ticket* ticket = nullptr);
 // After the news kTookSlot has been delivered.
 void open_rings(Socket& socket);
 

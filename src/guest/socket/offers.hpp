@@ -1,4 +1,8 @@
-// When a connection is offered to the agent, and what becomes of the offer.
+// When a connection seeks a slot, and what becomes of that. It takes one by its ticket if it can (claims.hpp),
+// and is otherwise offered to the agent.
+//
+// A new connection seeks one ahead of its first calls, if the process has any channel. Any other does so after
+// calls that have moved bytes over TCP, which also shows that the network still carries it.
 #pragma once
 
 #include "guest/link/far_addresses.hpp"
@@ -17,14 +21,18 @@ namespace nearwire::guest {
 
 // At the end of a slow call. Decides how many calls may take the direct path before the next slow one.
 void allow_direct_calls(Socket& socket);
-// Each says which service a new connection belongs to (payoff.hpp), and lets its first calls go direct.
-void note_destination(Socket& socket, const void* address, size_t size);
+// For a socket that has just been accepted.
 void note_listener(Socket& socket, const Socket& listener);
 // A set that came from another program may hold the sockets that came with it, so those stay on TCP.
 void note_foreign_epoll_set();
 
 // With no lock held.
 
+enum class Ahead { kOfWait, kOfRead, kOfWrite };
+void seek_slot_ahead(Socket& socket, Ahead ahead);
+inline void seek_slot_if_new(Socket& socket, Ahead ahead) {
+  if (!socket.offering.is_old && has_met_anyone()) seek_slot_ahead(socket, ahead);
+}
 // After a slow call has moved `bytes` through the kernel's socket.
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent);
 // For NEARWIRE_EAGER: offers at once. The first call that may block, by its `flags` and the socket's, also
@@ -33,18 +41,17 @@ void offer_eagerly(Socket& socket, int flags);
 
 // The rest need process_lock.
 
+// The process of that name has met this one, or will not. 0 is nobody's.
+void accept_channel(uint64_t name);
+void accept_decline(uint64_t name);
 void accept_slot(const wire::Attach& message);
 void accept_refusal(const wire::Refuse& message);
 // The offers made so far are lost, and will be made again.
 void void_offers();
-// Makes the offers that were held back while their peers were on other hosts.
-void make_held_offers(const Arrivals& arrivals);
-// For a socket that has begun to listen.
-void begin_service(Socket& listener);
-// As the socket closes. Tells its service whether its offer has paid.
+// Connections whose peers were on other hosts seek a slot again.
+void note_arrivals(const Arrivals& arrivals);
+// As the socket closes. Tells its listener whether it had a second request.
 void judge_offer(Socket& socket);
-// At exit too. A child that has made only short calls since its rings paid would otherwise count as a loss.
-void close_account_if_paid(Socket& socket);
 // Just before the socket leaves its slot.
 void note_leaving(Socket& socket);
 // The socket changes hands (holders.hpp), and so stays on TCP for good.

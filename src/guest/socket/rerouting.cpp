@@ -134,6 +134,8 @@ bool confirm_taken(Socket& socket) {
 bool confirm_sent(Socket& socket, bool may_sleep) {
   TcpCount& tcp = socket.out.tcp;
   if (tcp.is_confirmed) return true;
+  if (std::exchange(socket.flow.rerouting.has_sent_nothing, false) && tcp.bytes == 0)
+    return tcp.is_confirmed = begin_run(socket, socket.flow.rerouting.sent_origin);
   if (!socket.flow.writing_lead.is_reached(tcp.bytes)) return false;
   await_acknowledgement_now_and_then(socket, may_sleep);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
@@ -177,6 +179,7 @@ bool has_map_sent_in_run(const Socket& socket) {
 }
 
 void look_after_write(Socket& socket) {
+  socket.flow.rerouting.has_sent_nothing = false;
   look_for_map(socket);
   if (!socket.in.is_run_proved.load() && has_unannounced_bytes(socket)) give_up_rings(socket);
 }

@@ -85,10 +85,12 @@ uint32_t most_unsent(int descriptor) {
 
 // A program that sizes its buffers is asking for back-pressure, and may have chosen a very small one.
 void load_ring_limit(Socket& socket) {
-  const bool is_locked = kSendBuffer.is_locked(socket.descriptor);
-  const uint32_t size = kSendBuffer.size(socket.descriptor);
   uint32_t unsent = 0;
   get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
+  set_ring_limit_by(socket, kSendBuffer.size(socket.descriptor), kSendBuffer.is_locked(socket.descriptor), unsent);
+}
+
+void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t unsent) {
   socket.flow.most_in_ring = unsent != 0 ? std::min(kRingBytes, unsent) : kRingBytes;
   set_ring_limit(socket, is_locked ? size / 4 : size / 8 * kEighthsForRing);
   socket.out.kernel_has_room.store(false);

@@ -22,6 +22,8 @@ uint32_t most_unsent(int descriptor);
 
 // Sets `Sending::limit` from the socket's options.
 void load_ring_limit(Socket& socket);
+// The same by a known send buffer, and TCP_NOTSENT_LOWAT.
+void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t unsent);
 
 // The bytes that it has given to TCP, and that its reader had not taken when it last armed the ring.
 inline uint32_t unread_on_tcp(const Socket& socket) {

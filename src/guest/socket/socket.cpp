@@ -10,6 +10,7 @@
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/sys/proc.hpp"
+#include "protocol/channel/claim.hpp"
 #include "protocol/wire/crash_mark.hpp"
 
 namespace nearwire::guest {
@@ -160,7 +161,9 @@ void change_descriptor(Socket& socket, int descriptor) {
   advance(socket, Event::kOfferEnds);  // the agent knows an offer by its descriptor
 }
 
-void forget_slot(Socket& socket) {
+namespace {
+
+void drop_slot(Socket& socket) {
   socket.slot.store(nullptr);
   socket.in.tcp.forget();
   socket.out.tcp.forget();
@@ -168,6 +171,13 @@ void forget_slot(Socket& socket) {
   for (const Fact fact :
        {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kWasThawed, Fact::kHasAwaitedPeer})
     socket.forget(fact);
+}
+
+}  // namespace
+
+void forget_slot(Socket& socket) {
+  channel::vacate(*socket.mapping->shared, socket.slot_index, socket.side);
+  drop_slot(socket);
 }
 
 // Only what differs is written, so that a fork dirties few pages.
@@ -179,11 +189,10 @@ void inherit(Socket& socket) {
     socket.in.tcp = socket.out.tcp = {};
     socket.tcp_under_way = 0;
   }
-  if (socket.offering.cost != 0) socket.offering.cost = 0;  // the parent judges its own offer
   socket.holders.after_birth(socket.slot.load() != nullptr);
   if (socket.slot.load() != nullptr) {
     socket.forget(Fact::kPeerHasClosed);  // the parent's ring may have bytes that come before the end
-    forget_slot(socket);
+    drop_slot(socket);
   }
   const bool changes = successor(socket.state.load(), Event::kBirth) != socket.state.load();
   changes ? advance(socket, Event::kBirth) : refresh_path(socket);

@@ -14,7 +14,6 @@
 #include "guest/socket/holders.hpp"
 #include "guest/socket/news.hpp"
 #include "guest/socket/pending_error.hpp"
-#include "guest/socket/prospects.hpp"
 #include "guest/socket/state.hpp"
 #include "guest/socket/turn.hpp"
 #include "guest/sys/descriptors.hpp"
@@ -85,17 +84,18 @@ struct Offering {
   uint64_t tcp_bytes;  // moved by slow calls since it last took a slot
   uint8_t refusals;
   uint8_t refusal;   // the wire::Reason for the last of those
-  uint8_t service;   // see payoff.hpp
-  uint8_t level;     // the service's, when it was first offered
-  uint16_t cost;     // the points that its rings must carry for that offer to pay, until they have
-  bool has_tried;    // the slow call that is under way has tried to offer it
-  bool is_on_trial;  // or may be. See Levels::put_on_trial
-  bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
-  bool was_parted;   // a sealed channel took it off rings that it had used
-
+  bool has_tried;       // the slow call that is under way has sought a slot for it
+  bool was_awaited;     // NEARWIRE_EAGER has done all that it will for it
   bool found_no_bells;  // so a poll has taken it off its rings. See wait/poll.cpp
-  bool is_too_quiet;
-  Pace pace;
+  bool is_old;          // it has made a direct call or had a slot, or may have been on another host
+  bool has_asked;       // ahead of a call, since bytes last moved
+  bool needs_agent;     // by its last ticket
+  uint8_t slow_calls;   // since it had a new reason to seek a slot
+  uint8_t tcp_reads;    // that got bytes, up to 2
+  uint8_t waited;       // its calls over TCP in a slot that its dialler has yet to join
+  uint8_t brief_run;    // of a listener: its last connections in a row that had one request
+  uint32_t listener;    // 1 more than that socket's index, or 0
+  uint64_t peer;        // the name in its last ticket
 };
 
 // What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other

@@ -4,7 +4,7 @@
 //
 //   State         Path    Meaning
 //   kClosed       -       The object is free, or its last descriptor has been closed.
-//   kFresh        direct  On TCP. Some calls are counted, and enough of them lead to an offer (offers.hpp).
+//   kFresh        direct  On TCP. Some calls are counted, and seek a slot (offers.hpp).
 //   kOffered      direct  On TCP, with no call counted. The offer stands while the peer is elsewhere.
 //   kPinned       direct  On TCP for good. `Socket::barrier` says why.
 //   kListening    direct  A listener, which carries no bytes.
@@ -19,7 +19,7 @@
 //   kOfferEnds    kOffered              kFresh        it is refused, lost with the session, or out of date
 //   kBar          kFresh, kOffered      kPinned       the socket has a barrier
 //   kDisconnect   kOffered, kPinned     kFresh        connect with AF_UNSPEC
-//   kTakeSlot     kOffered              kRing         the agent has paired it
+//   kTakeSlot     kFresh, kOffered      kRing         it has claimed or joined a slot, or been given one
 //   kBirth        kOffered, kRing,      kFresh        in the child of a fork, which has no slot
 //                 kDraining
 //   kSeal         kRing                 kDraining     anything that ends the rings, at either end
@@ -64,7 +64,7 @@ constexpr Transition kTransitions[] = {
     {Event::kOfferEnds, any_of(kOffered), kFresh},
     {Event::kBar, any_of(kFresh, kOffered), kPinned},
     {Event::kDisconnect, any_of(kOffered, kPinned), kFresh},
-    {Event::kTakeSlot, any_of(kOffered), kRing},
+    {Event::kTakeSlot, any_of(kFresh, kOffered), kRing},
     {Event::kBirth, any_of(kOffered, kRing, kDraining), kFresh},
     {Event::kSeal, any_of(kRing), kDraining},
     {Event::kEmptied, any_of(kDraining), kFresh},

@@ -12,6 +12,7 @@
 #include "guest/socket/changing_hands.hpp"
 #include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "guest/wait/watches.hpp"
 
@@ -156,6 +157,7 @@ class Control {
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
   if (!begin_holding(socket)) return {-ENOMEM, false};
+  if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL) seek_slot_if_new(socket, Ahead::kOfWait);
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
   const bool is_prepared =
       may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;

@@ -17,11 +17,15 @@ inline bool reclaim_chunks(Channel& channel, uint32_t block, uint64_t granted) {
   return channel.free_chunks[block].compare_exchange(granted, 0);
 }
 
-// Slots are given out from the lowest, and each keeps a cookie for good.
+// Slots are taken from the lowest, and each keeps its cell's token or its cookie for good.
 template <typename Layout>
 uint32_t slots_ever_given(Layout& channel) {
   uint32_t slots = 0;
-  while (slots < kSlots && channel.end(slots, 0).cookie != 0) ++slots;
+  if (channel.cell(0).load() != 0) {
+    while (slots < kSlots && channel.cell(slots).load() != 0) ++slots;
+  } else {
+    while (slots < kSlots && channel.end(slots, 0).cookie != 0) ++slots;
+  }
   return slots;
 }
 
@@ -36,9 +40,10 @@ inline void reset_slot(const View& view, uint32_t slot) {
   channel.slots[slot] = Slot{};
   for (uint32_t side = 0; side < 2; ++side) {
     End& end = channel.end(slot, side);
-    for (auto* flag : {&end.run_word, &end.is_borrowed, &end.awaits_room, &end.has_dialled,
+    for (auto* flag : {&end.run_word, &end.awaits_room, &end.has_dialled,
                        &end.always_resets, &end.has_ended, &end.taken_error})
       flag->store_release(0);
+    end.ended_at.store_release(0);
     end.hold.store(Hold::kGranted);
   }
 }

@@ -107,6 +107,23 @@ struct alignas(64) Slot {
   Ring ring[2];
 };
 
+// Who has a slot, in a channel whose guests take slots by themselves (claim.hpp). It is 0 until its first
+// claim.
+struct Cell {
+  static constexpr int kDeskBits = 7;
+  static constexpr uint64_t kOpen = uint64_t{1} << 2 * kDeskBits;  // the dialler may join
+
+  static constexpr uint64_t of_token(uint64_t token) { return token << (2 * kDeskBits + 1); }
+  static constexpr uint64_t first_desk(uint32_t side) { return uint64_t{1} << side * kDeskBits; }
+  static constexpr uint64_t desks_of(uint32_t side) { return first_desk(side) * ((1 << kDeskBits) - 1); }
+
+  uint64_t word;
+
+  // Which of the side's doorbells serves the slot, from 1, or 0 if that side is absent. Each has one so far.
+  [[nodiscard]] uint32_t desk(uint32_t side) const { return (word & desks_of(side)) >> side * kDeskBits; }
+  [[nodiscard]] bool is_free() const { return (word & (desks_of(0) | desks_of(1))) == 0; }
+};
+
 // How one side learns which of its rings have news, by reading a single cache line.
 struct alignas(64) Doorbell {
   Atomic<uint64_t> wanted;              // a sleeper sets it; the writer who clears it rings that side's bell
@@ -166,6 +183,7 @@ struct Grants {
 // page.
 struct Channel {
   static constexpr uint32_t kEarlySlots = 8;
+  static constexpr uint32_t kEarlyCells = 31;
 
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
@@ -183,11 +201,23 @@ struct Channel {
   Doorbell doorbell[2];
   Demand demand;
   Grants grants;
+  Atomic<uint32_t> joins;  // diallers add to it, and the agent takes it for its totals
+  Atomic<uint64_t> early_cells[kEarlyCells];
   End early_ends[kEarlySlots][2];
   Slot slots[kSlots];
   End later_ends[kSlots - kEarlySlots][2];
+  Atomic<uint64_t> later_cells[kSlots - kEarlyCells];
   alignas(4096) unsigned char pool[kChunks][kChunkBytes];
 
+  // No slot may be claimed any more. The agent then seals every one that ever was.
+  [[nodiscard]] bool is_closed() const { return (grants.unfinished.load() & Grants::kEnding) != 0; }
+
+  [[nodiscard]] Atomic<uint64_t>& cell(uint32_t slot) {
+    return slot < kEarlyCells ? early_cells[slot] : later_cells[slot - kEarlyCells];
+  }
+  [[nodiscard]] const Atomic<uint64_t>& cell(uint32_t slot) const {
+    return const_cast<Channel*>(this)->cell(slot);
+  }
   [[nodiscard]] End& end(uint32_t slot, uint32_t side) {
     return slot < kEarlySlots ? early_ends[slot][side] : later_ends[slot - kEarlySlots][side];
   }

@@ -10,6 +10,7 @@
 #include "protocol/channel/atomic.hpp"
 #include "protocol/wire/far_addresses.hpp"
 #include "protocol/wire/home.hpp"
+#include "protocol/wire/port_ranges.hpp"
 
 namespace nearwire::wire {
 
@@ -134,6 +135,8 @@ struct Mailbox {
   Atomic<uint64_t> arrivals[kAddressBuckets / 64];  // a bit for each bucket of addresses (far_addresses.hpp)
 
   Atomic<uint32_t> is_tied;  // to an agent, by a session or a channel. See rousing.hpp
+
+  PortRanges tcp_ports;
 
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);

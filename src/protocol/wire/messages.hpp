@@ -59,6 +59,8 @@ enum class Type : uint32_t {
   kWiden,
   kFar,
   kProbe,
+  kMeet,
+  kDecline,
 };
 
 // Sent first, by a guest that cannot see that the other end is root. The agent
@@ -99,6 +101,8 @@ struct Offer {
   // NEARWIRE_EAGER: the other end may be in this same process, or at an address of the VM that is not
   // registered.
   static constexpr uint8_t kWithinVm = 2;
+  // No offer has this lane. It stands for the channels whose guests take their slots by themselves.
+  static constexpr uint32_t kLaneOfClaims = ~0U;
   // A connection with a `gap` of at most this pays for a channel of its own in about half a minute.
   static constexpr uint16_t kGapForChannel = 125;
 
@@ -118,6 +122,24 @@ struct Offer {
   Endpoint remote;
 };
 
+// The sender has a connection with the process of that name, by its ticket (ticket.h), and no room in a channel
+// with it. The answer is a Grant or a Decline, once that process has asked too.
+struct Meet {
+  static constexpr int64_t kRepeatMs = 1000;
+
+  Type type = Type::kMeet;
+  uint32_t may_be_itself;  // NEARWIRE_EAGER
+  uint64_t name;
+  uint64_t netns;  // of the other socket
+};
+
+// The guest offers its connections with that process for a while.
+struct Decline {
+  Type type = Type::kDecline;
+  uint32_t unused = 0;
+  uint64_t name;
+};
+
 // Carries three descriptors: the channel's memfd, this side's bell and the other side's. If both sides are
 // one process, it gets two Grants.
 struct Grant {
@@ -128,6 +150,7 @@ struct Grant {
   // ends after so many blocks, an eventfd, and the device's registers, where this value rings the other side.
   uint32_t most_blocks = 0;
   uint32_t doorbell_value = 0;
+  uint64_t peers_name = 0;  // if the guests take its slots by themselves
 };
 
 // With `accepted` 0 the guest has no room for the channel: the agent drops it and refuses the offers.
@@ -161,6 +184,7 @@ struct Refuse {
 };
 
 // No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.
+// With a hash of 0, a Meet has had no answer.
 struct Far {
   Type type = Type::kFar;
   uint32_t address_hash;

@@ -1,0 +1,130 @@
+#include "guest/socket/claims.hpp"
+
+#include "guest/link/meeting.hpp"
+#include "guest/link/session.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/socket/option_list.hpp"
+#include "guest/socket/rerouting.hpp"
+#include "guest/sys/marks.hpp"
+#include "protocol/channel/claim.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using channel::kNoSlot;
+using wire::Ticket;
+
+bool has_port_for_tcp(const Ticket& ticket) {
+  return mailbox->tcp_ports.has_any_of(
+      {ticket.ports[0], ticket.ports[1], ticket.peers_ports[0], ticket.peers_ports[1]});
+}
+
+bool is_beyond_claims(const Socket& socket, const Ticket& ticket) {
+  return ticket.cookie != socket.holders.cookie() || ticket.peers_cookie == 0 ||
+         ticket.peers_name == wire::kWithdrawn || (ticket.peers_name == ticket.name && !eager) ||
+         has_port_for_tcp(ticket);
+}
+
+void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
+  end.cookie = cookie;
+  end.ports[0] = ports[0];
+  end.ports[1] = ports[1];
+}
+
+// The agent changes the mailbox's ports before it looks at the slots' own.
+uint32_t claim_in(Mapping& mapping, const Ticket& ticket) {
+  channel::Channel& shared = *mapping.shared;
+  // The other side can forge this end's leaving.
+  const auto has_no_tenant = [&](uint32_t slot) { return mapping.sockets.at(slot) == nullptr; };
+  const uint32_t slot = channel::claim_slot(mapping.view, mapping.side, ticket.cookie, has_no_tenant);
+  if (slot == kNoSlot) return kNoSlot;
+  describe_end(shared.end(slot, mapping.side), ticket.cookie, ticket.ports);
+  describe_end(shared.end(slot, 1 - mapping.side), ticket.peers_cookie, ticket.peers_ports);
+  fence();
+  if (!has_port_for_tcp(ticket) && channel::open_slot(shared, slot)) return slot;
+  channel::vacate(shared, slot, mapping.side);
+  return kNoSlot;
+}
+
+// The slot's mark comes first, since nothing may make an end give up a slot that it has joined.
+class Taking {
+ public:
+  Taking(Socket& socket, const Ticket& ticket) : socket_(socket), ticket_(ticket) {}
+  ~Taking() {
+    if (is_marked_ && !socket_.is(State::kRing)) remove_lasting_marks(socket_.descriptor, wire::kSlotMarks);
+  }
+  Taking(const Taking&) = delete;
+  Taking& operator=(const Taking&) = delete;
+
+  bool try_in(Mapping& mapping) {
+    const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping) : mark() ? claim_in(mapping, ticket_) : kNoSlot;
+    if (slot != kNoSlot) enter_slot(socket_, mapping, slot, &ticket_);
+    return slot != kNoSlot;
+  }
+
+  [[nodiscard]] bool is_refused() const { return has_tried_mark_ && !is_marked_; }
+
+ private:
+  bool mark() {
+    if (!std::exchange(has_tried_mark_, true)) is_marked_ = socket_.holders.confirm_alone(socket_, true);
+    return is_marked_;
+  }
+
+  uint32_t join(Mapping& mapping) {
+    channel::Channel& shared = *mapping.shared;
+    const uint32_t slot = channel::find_open_slot(shared, mapping.side, ticket_.peers_cookie);
+    if (slot == kNoSlot || mapping.sockets.at(slot) != nullptr || !mark() ||
+        !channel::join_slot(shared, slot, mapping.side, ticket_.peers_cookie))
+      return kNoSlot;
+    describe_end(shared.end(slot, mapping.side), ticket_.cookie, ticket_.ports);
+    return slot;
+  }
+
+  Socket& socket_;
+  const Ticket& ticket_;
+  bool has_tried_mark_ = false;
+  bool is_marked_ = false;
+};
+
+}  // namespace
+
+Ticket ask_for_ticket(int descriptor, wire::Question question) {
+  return wire::ask_for_ticket(question, [descriptor](void* value, socklen_t* size) {
+    sys(SYS_getsockopt, descriptor, SOL_SOCKET, SO_COOKIE, value, size);
+  });
+}
+
+// The turns keep the ticket's counts and options true. A signature must not replace that of a relative, by
+// which the agent knows the socket in that one's slot.
+Claim claim(Socket& socket, bool deserves_channel) {
+  // A late errand of the agent's could take the mark off its next slot.
+  if (socket.has(Fact::kMayBeOnLoan) || socket.holders.is_restored()) return Claim::kNeedsAgent;
+  const Census census =
+      socket.holders.may_be_shared() ? socket.holders.census(socket.descriptor) : Census::kAlone;
+  if (census != Census::kAlone) return census == Census::kShared ? Claim::kShared : Claim::kNeedsAgent;
+  const TurnsIfFree turns(socket, 0);
+  if (!turns) return Claim::kLater;
+  const Ticket ticket = ask_for_ticket(socket.descriptor, wire::Question::kSign);
+  if (is_beyond_claims(socket, ticket)) return Claim::kNeedsAgent;
+  const bool is_new_peer = std::exchange(socket.offering.peer, ticket.peers_name) != ticket.peers_name;
+  if (ticket.peers_name == 0) return Claim::kLater;
+  if (ticket.is_plain == 0 && (needs_kernel(socket.descriptor) || is_rerouted(socket)))
+    return Claim::kNeedsAgent;
+  if (socket.flow.rerouting.was_seen.load()) return Claim::kNeedsAgent;
+  Taking taking(socket, ticket);
+  bool has_channel = false;
+  for (Mapping* mapping = nullptr; (mapping = next_mapping_with(ticket.peers_name, mapping)) != nullptr;) {
+    if (mapping->shared->is_closed()) continue;
+    has_channel = true;
+    if (taking.try_in(*mapping)) return Claim::kTaken;
+    if (taking.is_refused()) return are_slots_held_off() ? Claim::kLater : Claim::kNeedsAgent;
+  }
+  if (was_declined(ticket.peers_name)) return Claim::kNeedsAgent;
+  if (has_channel && ticket.has_dialled != 0) return Claim::kLater;
+  if ((is_new_peer && note_stranger(ticket.peers_name)) || deserves_channel)
+    ask_to_meet(ticket.peers_name, ticket.peers_netns, eager);
+  return Claim::kLater;
+}
+
+}  // namespace nearwire::guest

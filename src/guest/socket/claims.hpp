@@ -1,0 +1,23 @@
+// How a socket takes a slot by its ticket, with no agent on the path (protocol/channel/claim.hpp).
+#pragma once
+
+#include "guest/socket/socket.hpp"
+#include "protocol/wire/ticket.hpp"
+
+namespace nearwire::guest {
+
+// Needs no lock.
+wire::Ticket ask_for_ticket(int descriptor, wire::Question question);
+
+enum class Claim {
+  kTaken,
+  kLater,       // the other end, the channel or a turn is still to come
+  kShared,      // a forked relative uses the socket
+  kNeedsAgent,  // only an offer can bring it a slot
+};
+
+// With process_lock, for a socket in State::kFresh. It asks for a channel if `deserves_channel`, or if this is
+// not the first connection to that process.
+Claim claim(Socket& socket, bool deserves_channel);
+
+}  // namespace nearwire::guest
