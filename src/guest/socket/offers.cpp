@@ -336,7 +336,9 @@ void seek_slot_ahead(Socket& socket, Ahead ahead) {
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
-  if (!sent && offering.tcp_reads < 2) ++offering.tcp_reads;
+  if (!sent && offering.tcp_reads < 2 && ++offering.tcp_reads == 2) {
+    if (Offering* listener = listener_of(socket)) listener->brief_run = 0;
+  }
   if (socket.is(State::kRing)) return count_call_without_dialler(socket);
   // This call stands for the direct ones before it.
   const uint64_t points = (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint);
