@@ -8,6 +8,7 @@
 #include "agent/broker/tour.hpp"
 #include "agent/fleet/anchors.hpp"
 #include "agent/local/hearing.hpp"
+#include "base/descriptor.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -19,16 +20,12 @@ struct Caller : Hearing::Listener {
   int heard = 0;
 };
 
-TEST(Crowd, AnUrgentSessionNeverWaitsForARest) {
+TEST(Crowd, EachCallOfASessionIsHeardAtOnce) {
   asio::io_context loop;
   Hearing hearing(loop);
   std::array<Caller, 40> callers;
-  for (Caller& caller : callers) {
-    ASSERT_TRUE(hearing.add(caller.line.get(), caller));
-    hearing.set_urgent(caller.line.get(), false);
-  }
+  for (Caller& caller : callers) ASSERT_TRUE(hearing.add(caller.line.get(), caller));
   Caller& urgent = callers[0];
-  hearing.set_urgent(urgent.line.get(), true);
   for (int calls = 1; calls < 1000; ++calls) {
     eventfd_write(urgent.line.get(), 1);
     while (loop.poll() > 0) {

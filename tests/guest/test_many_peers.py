@@ -1,6 +1,5 @@
 """A process with hundreds of peers, and a quiet connection on a host that has hundreds of channels."""
 
-import json
 import subprocess
 
 import pytest
@@ -86,22 +85,3 @@ def test_every_peer_is_heard_as_the_pace_changes(make_lab, peers, trigger, event
             clients.ask(300 // peers, 0.002, "apart")
     lab.migrate("vm0", "host1")
     clients.ask(2)
-
-
-def test_a_quiet_connection_gets_no_channel_on_a_crowded_host_until_it_is_busy(make_lab):
-    lab = make_lab(1, 2)
-    crowd_on_rings(lab, 260)
-    lab.serve("vm0", PORT + 1, PYTHON, "-c", SERVER, PORT + 1, "level", 64)
-    quiet = Clients(lab, PORT + 1, 1)
-    quiet.ask(5, 0.6)
-
-    def reasons():
-        quiet.ask(1, 0.6)
-        return json.dumps(json.loads(lab.cli("ss", "--json").stdout))
-
-    wait_until(lambda: "too_quiet" in reasons(), "ss to say why")
-    assert lab.totals()["shm_connections"] == 260
-    with lab.on_rings():
-        quiet.ask(700, 0.0002)
-        wait_until(lambda: quiet.ask(1, 0.1) or lab.totals()["shm_connections"] == 261, "rings", timeout=20)
-        quiet.ask(9300, 0.0002)

@@ -38,12 +38,11 @@ def ask(lab, lengths):
     lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, *lengths)
 
 
-def test_short_connections_stop_being_paired_and_a_long_one_still_is(make_lab):
+def test_connections_of_ten_requests_use_rings_and_so_does_a_long_one(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, 0)
-    ask(lab, [10] * 200)
-    # Two losses raise the threshold above these connections' 20 points. Their 5,600 points let it sink once.
-    assert lab.totals()["paired_connections"] <= 3
+    with lab.on_rings(share=0.6):
+        ask(lab, [10] * 200)
     with lab.on_rings():
         ask(lab, [3000])
 

@@ -19,8 +19,7 @@ constexpr uint32_t kSlowTicksIdle = 3;
 // Where processes are many, each pair has so few connections that it is often without one for a while.
 constexpr uint32_t kSlowTicksInCrowd = 24;
 constexpr size_t kAuditsInSlowTick = 128;
-// So few cost a host little, and a quiet connection's rare messages arrive sooner on rings.
-constexpr size_t kChannelsForAnyPace = 256;
+constexpr size_t kChannelsOfCrowd = 256;
 
 std::pair<const Vm*, const Vm*> vms_of(const HeldChannel::Ends& ends) {
   return std::minmax({&ends[0].party->vm, &ends[1].party->vm});
@@ -49,17 +48,6 @@ int64_t room_to_grow_in_groups(const HeldChannel::Ends& ends) {
   return std::min(room_in(*ends[0].party->memory_group), room_in(*ends[1].party->memory_group));
 }
 
-// A channel is shared by the connections that fall to its two processes, so this one stands for as many. The
-// more they are, the likelier it also is that some are far busier.
-size_t longest_gap_for_channel(const wire::Offer& offer, const Vm& peer) {
-  const size_t company = offer.siblings / std::max<size_t>(peer.parties.size(), 1);
-  return wire::Offer::kGapForChannel * (1 + company * company);
-}
-
-bool would_pay_for_channel(const wire::Offer& offer, const Vm& peer) {
-  return offer.gap <= longest_gap_for_channel(offer, peer);
-}
-
 }  // namespace
 
 ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
@@ -77,12 +65,6 @@ ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory
 bool ChannelTable::has_room_for(const HeldChannel::End& one, const HeldChannel::End& other) {
   return find_with_room({one, other}) != nullptr || find_with_room({other, one}) != nullptr ||
          affordable_floor({other, one});
-}
-
-bool ChannelTable::is_too_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) const {
-  if (channels_.size() < kChannelsForAnyPace || would_pay_for_channel(offer, peer)) return false;
-  const auto found = by_party_.find(&party);
-  return found == by_party_.end() || !found->second.count_by_peer.contains(&peer);
 }
 
 void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
@@ -104,15 +86,9 @@ void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
     std::swap(pair[0], pair[1]);
     channel = find_with_room(ends);
   }
-  const bool is_worth_one =
-      channels_.size() < kChannelsForAnyPace || (would_pay_for_channel(pair[0], ends[1].party->vm) &&
-                                                 would_pay_for_channel(pair[1], ends[0].party->vm));
-  if (channel == nullptr && is_worth_one) channel = make(ends);
+  if (channel == nullptr) channel = make(ends);
   if (channel != nullptr) return channel->admit(pair);
-  for (const int side : {0, 1}) {
-    is_worth_one ? ends[side].party->refuse(pair[side], Reason::kBudget)
-                 : refuse_as_quiet(*ends[side].party, pair[side], ends[1 - side].party->vm);
-  }
+  for (const int side : {0, 1}) ends[side].party->refuse(pair[side], Reason::kBudget);
 }
 
 bool ChannelTable::provide(Party& one, Party& other) {
@@ -137,12 +113,6 @@ Party* ChannelTable::partner_named(const Party& party, uint64_t name) const {
 
 void ChannelTable::count_joins() {
   for (const auto& [id, channel] : channels_) channel->count_joins();
-}
-
-void ChannelTable::refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) {
-  party.tell(wire::Refuse{.reason = static_cast<uint32_t>(Reason::kTooQuiet),
-                          .token = offer.token,
-                          .longest_gap = longest_gap_for_channel(offer, peer)});
 }
 
 HeldChannel* ChannelTable::find_with_room(const HeldChannel::Ends& ends) {
@@ -511,7 +481,7 @@ void ChannelTable::tick() {
 
 void ChannelTable::tick_all() {
   next_tick_of_all_ = Clock::now() + kSlowTick - kTick / 2;
-  const bool is_crowded = channels_.size() >= kChannelsForAnyPace;
+  const bool is_crowded = channels_.size() >= kChannelsOfCrowd;
   const uint32_t most_unused = is_crowded && is_memory_spare() ? kSlowTicksInCrowd : kSlowTicksIdle;
   ticking_.begin(kSlowTick / 2, [this, most_unused](const auto& held) {
     HeldChannel& channel = *held;

@@ -30,10 +30,6 @@ class ChannelTable {
 
   void await_bells() const { bells_.await(); }
   [[nodiscard]] bool has_room_for(const HeldChannel::End& one, const HeldChannel::End& other);
-  // Whether the connection would need a new channel, whichever process of `peer` has it, and is not worth
-  // one.
-  [[nodiscard]] bool is_too_quiet(const Party& party, const wire::Offer& offer, const Vm& peer) const;
-  static void refuse_as_quiet(const Party& party, const wire::Offer& offer, const Vm& peer);
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Party*, 2> parties, Pair pair);
   // Sees that the two have a channel in which their connections can claim slots. False if there is no room.

@@ -70,8 +70,8 @@ void Pairing::take_out_of_indexes(Offer& offer) {
 
 void Pairing::erase(Offer& offer) {
   take_out_of_indexes(offer);
-  offer.party->vm.unexamined.erase(offer.rank());
-  postponed_.erase(offer.rank());
+  offer.party->vm.unexamined.erase(offer.ticket);
+  postponed_.erase(offer.ticket);
   by_descriptor_.at(offer.party->session).erase(offer.message.descriptor);
   offers_.erase(Ticket(offer.ticket));
 }
@@ -83,7 +83,7 @@ void Pairing::reject(Offer& offer, Reason reason) {
 
 void Pairing::have_examined(Offer& offer) {
   Vm& vm = offer.party->vm;
-  vm.unexamined.insert(offer.rank());
+  vm.unexamined.insert(offer.ticket);
   send_batch_soon(vm);
 }
 
@@ -113,7 +113,7 @@ void Pairing::send_batch(Vm& vm) {
   vm.examined_since = Clock::now();
   to_local::Examine batch{vm.id, {}};
   while (!vm.unexamined.empty() && batch.items.size() < kLargestBatch) {
-    Offer& offer = offers_.at(vm.unexamined.extract(vm.unexamined.begin()).value().second);
+    Offer& offer = offers_.at(vm.unexamined.extract(vm.unexamined.begin()).value());
     const bool needs_key = !offer.place || !offer.guesses.empty();
     batch.items.push_back(
         {offer.ticket, offer.party->session, offer.message, std::exchange(offer.guesses, {}), needs_key});
@@ -167,12 +167,6 @@ void Pairing::take(const Finding& finding, Clock::time_point examined) {
   offer->is_true = finding.is_true;
   offer->sequences = finding.sequences;
   if (by_key(offer->key().flow.local).contains(offer->key().reversed())) return try_to_pair(*offer);
-  // Its peer may have learnt to make no such offers, and this end must learn too.
-  const Vm* const peer = addresses_.owner(offer->party->vm.spec.tenant, offer->key().flow.remote.address);
-  if (peer != nullptr && channels_.is_too_quiet(*offer->party, offer->message, *peer)) {
-    ChannelTable::refuse_as_quiet(*offer->party, offer->message, *peer);
-    return erase(*offer);
-  }
   if (is_first) see_through_hooks(*offer, finding);
 }
 
@@ -262,20 +256,18 @@ void Pairing::postpone(Offer& one, Offer& other) {
         .reason = static_cast<uint32_t>(Reason::kBudget), .token = offer->message.token, .is_kept = 1});
   }
   if (postponed_.empty()) retry_postponed_later();
-  if (!postponed_.contains(other.rank())) postponed_.insert(one.rank());
+  if (!postponed_.contains(other.ticket)) postponed_.insert(one.ticket);
 }
 
 void Pairing::retry_postponed_later() {
-  static constexpr size_t kMostAtOnce = 128;
+  static constexpr size_t kMostAtOnce = 256;
   retry_timer_.expires_after(std::chrono::milliseconds(250));
   retry_timer_.async_wait([this](std::error_code cancelled) {
     if (cancelled) return;
-    for (size_t left = std::min(postponed_.size(), kMostAtOnce); left > 0; --left)
-      try_again(offers_.at(postponed_.extract(postponed_.begin()).value().second));
     for (size_t left = std::min(postponed_.size(), kMostAtOnce); left > 0; --left) {
       const auto next = postponed_.upper_bound(retried_last_);
       retried_last_ = postponed_.extract(next == postponed_.end() ? postponed_.begin() : next).value();
-      try_again(offers_.at(retried_last_.second));
+      try_again(offers_.at(retried_last_));
     }
     if (!postponed_.empty()) retry_postponed_later();
   });

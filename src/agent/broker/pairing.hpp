@@ -83,7 +83,6 @@ class Pairing {
     int failed_proofs = 0;
     std::unique_ptr<asio::steady_timer> next_proof{};
 
-    [[nodiscard]] Rank rank() const { return {message.gap, ticket}; }
     [[nodiscard]] const Key& key() const { return place.value()->first; }
   };
 
@@ -129,9 +128,9 @@ class Pairing {
   std::unordered_map<SessionId, std::unordered_map<int, Offer*>> by_descriptor_;
   // Offers of connections that the kernel does not have under that name, by their local end and ticket.
   std::map<std::pair<sockets::Endpoint, Ticket>, Offer*> misnamed_;
-  // Offers whose pairs wait for room in the budget. The busiest are tried first, and the rest in rotation.
-  std::set<Rank> postponed_;
-  Rank retried_last_;
+  // Offers whose pairs wait for room in the budget. They are tried in rotation.
+  std::set<Ticket> postponed_;
+  Ticket retried_last_ = 0;
   asio::steady_timer retry_timer_;
   asio::steady_timer round_timer_;
   Clock::time_point last_round_;

@@ -22,9 +22,6 @@ namespace nearwire::agent {
 class HeldChannel;
 struct Party;
 
-// Puts the offers of the busiest connections first, and then the oldest.
-using Rank = std::pair<uint16_t, Ticket>;
-
 struct Quotas {
   std::shared_ptr<Quota> memory;  // bytes
   std::shared_ptr<Quota> descriptors;
@@ -83,7 +80,7 @@ struct Vm {
   RecalledSockets recalled;
 
   std::set<Party*> parties;
-  std::set<Rank> unexamined;  // offers, of which one batch at a time is with the local part
+  std::set<Ticket> unexamined;  // offers, of which one batch at a time is with the local part
   std::optional<Clock::time_point> examined_since;
   Clock::time_point network_changed;
   BlockedSockets blocked;

@@ -38,7 +38,6 @@ Session::Session(Hearing& hearing, SessionId id, Site& site, Handler& handler, G
 
 // With no pidfd, the process has ended already.
 void Session::start() {
-  urgency_ = kFullUrgency;
   if (!hearing_.add(socket_.get(), *this)) hear(EPOLLHUP);
 }
 
@@ -79,12 +78,6 @@ void Session::close() {
 bool Session::has_ended() {
   pollfd end{socket_.get(), static_cast<short>(is_absent_ ? POLLIN : POLLHUP), 0};
   return !socket_ || poll(&end, 1, 0) > 0;
-}
-
-void Session::note_urgency(bool was_urgent) {
-  const uint8_t before = std::exchange(urgency_, was_urgent ? kFullUrgency : std::max(urgency_ - 1, 0));
-  if ((before == 0) != (urgency_ == 0)) hearing_.set_urgent(socket_.get(), was_urgent);
-  if (was_urgent) hearing_.hurry();
 }
 
 void Session::take_turn() {

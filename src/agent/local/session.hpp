@@ -54,9 +54,6 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   // Whether the process has died or become another program, even if that news still waits its turn.
   [[nodiscard]] bool has_ended();
 
-  // Says whether its last message would have suffered by waiting for a round. The next is taken to be alike.
-  void note_urgency(bool was_urgent);
-
   template <typename Message>
   void send(const Message& message, const Enclosures& enclosures = {}) {
     enqueue(std::as_bytes(std::span(&message, 1)), enclosures);
@@ -77,8 +74,6 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
 
  private:
-  static constexpr uint8_t kFullUrgency = 2;
-
   struct Letter {
     std::array<std::byte, std::max(sizeof(wire::Attach), sizeof(wire::Grant))> bytes;
     size_t size;
@@ -99,7 +94,6 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   bool is_heard_ = true;
   bool has_turn_ = false;
   bool wants_room_ = false;
-  uint8_t urgency_ = kFullUrgency;  // it is urgent for so many more messages that are not
   base::Descriptor socket_;         // while it is absent, the process's pidfd
   std::shared_ptr<const Process> process_;
   base::Descriptor mailbox_file_;

@@ -31,12 +31,6 @@ void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_
   });
 }
 
-// So many of its calls would go over TCP during a rest that a round of its own is cheaper.
-bool is_urgent(const wire::Offer& offer) {
-  constexpr int kCallsForRound = 16;
-  return offer.gap * kCallsForRound < Hearing::kRest.count();
-}
-
 }  // namespace
 
 // Sessions leave half of the VM's descriptors for its channels and callers.
@@ -92,17 +86,12 @@ void Local::name_group(Session& session) {
 
 void Local::said(Session& session, const Request& request) {
   const auto pass_on = [&]<typename Message>(const Message& message) {
-    if constexpr (std::is_same_v<Message, wire::Offer>) {
-      name_group(session);
-      session.note_urgency(is_urgent(message));
-    }
+    if constexpr (std::is_same_v<Message, wire::Offer>) name_group(session);
     if constexpr (std::is_same_v<Message, wire::Meet>) {
       name_group(session);
-      session.note_urgency(true);
       if (session.name == 0) session.name = sockets::look_at_ticket(session.pager()->bell()).name;
       broker_(to_broker::AskedToMeet{session.id(), session.name, message});
     } else if constexpr (std::is_constructible_v<decltype(to_broker::AskedRecall::message), Message>) {
-      session.note_urgency(true);
       broker_(to_broker::AskedRecall{session.site().id, message});
     } else if constexpr (std::is_constructible_v<decltype(to_broker::Said::message), Message>) {
       broker_(to_broker::Said{session.id(), message});

@@ -38,7 +38,7 @@ enum class Cause : size_t {
   kNoBpf,
   kRerouted,
   kManyPollers,
-  kTooQuiet,
+  kTooQuiet,  // only in the totals of release 0.5.0
   kOtherKernel,
   kBlocked,
 };
@@ -97,7 +97,7 @@ inline const CauseText& text_of(Cause cause) {
 // Whether a connection with that cause lacks only traffic that the network carries.
 inline bool would_get_rings(Cause cause) {
   return cause == Cause::kOnRings || cause == Cause::kLittleTraffic || cause == Cause::kPairing ||
-         cause == Cause::kTooQuiet || cause == Cause::kBlocked;
+         cause == Cause::kBlocked;
 }
 
 // A guest writes the reason, so it may be any number.
@@ -143,8 +143,6 @@ inline Cause cause_of(wire::Reason reason) {
       return Cause::kRerouted;
     case Reason::kManyPollers:
       return Cause::kManyPollers;
-    case Reason::kTooQuiet:
-      return Cause::kTooQuiet;
     case Reason::kOtherKernel:
       return Cause::kOtherKernel;
     case Reason::kBlocked:

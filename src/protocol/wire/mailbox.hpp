@@ -37,7 +37,6 @@ enum class Reason : uint32_t {
   kOneProcess,      // both ends are in this process
   kRerouted,        // a BPF socket map or a packet rewriter may add, drop or reroute its bytes
   kManyPollers,     // its thread polls several descriptors, and so do too many others
-  kTooQuiet,        // at its pace, rings would cost more than they save
   kForked,          // as kShared, and that process is a parent, child or sibling
   // As kRawSystemCalls, for a cause other than the program's own instructions.
   kGeneratedCode,

@@ -103,13 +103,10 @@ struct Offer {
   static constexpr uint8_t kWithinVm = 2;
   // No offer has this lane. It stands for the channels whose guests take their slots by themselves.
   static constexpr uint32_t kLaneOfClaims = ~0U;
-  // A connection with a `gap` of at most this pays for a channel of its own in about half a minute.
-  static constexpr uint16_t kGapForChannel = 125;
 
   Type type = Type::kOffer;
   uint8_t flags;
-  uint8_t siblings;  // the process's other connections to the same address, or from the same listener
-  uint16_t gap;      // milliseconds from one of its calls to the next
+  uint8_t unused[3];
   uint64_t token;    // the guest's own, returned in Attach or Refuse
   uint64_t cookie;   // SO_COOKIE
   int32_t descriptor;
@@ -180,7 +177,6 @@ struct Refuse {
   uint32_t reason;  // a Reason
   uint64_t token;
   uint64_t is_kept = 0;      // 1 if the agent keeps the offer after all, and pairs it when there is room
-  uint64_t longest_gap = 0;  // with Reason::kTooQuiet: that which would have done
 };
 
 // No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.
