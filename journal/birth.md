@@ -1,6 +1,7 @@
 # Rings from a connection's birth
 
-This is a design and a model. The product does not have it yet.
+The tickets and the claim are built, with a channel for each pair of processes. Desks and families are not.
+[Where it stands](#where-it-stands) has the figures, the tests and the work that is left.
 
 ## The problem
 
@@ -102,3 +103,43 @@ One guess was wrong. An acceptor that leaves its cell open does no harm, since t
 - **A `getsockopt` program makes every `getsockopt` take its socket's lock.** The agent's main thread and the guest's upkeep assume that `SO_COOKIE` and its like never wait.
 - **Filters no longer see a connection's first bytes,** and a NAT helper on an unusual port sees none. The agent finds such helpers today.
 - A dialler that joins long after its birth may have missed a change of the network, and is then found only by the periodic probe.
+
+## Where it stands
+
+### What is built
+
+| Part | Files |
+|---|---|
+| The two programs, and their attachment | `src/sockets/tickets.*`, `src/protocol/wire/ticket.*`. The setting `cgroup` is empty by default, and the lab gives its own. `status` has `tickets_refusal`, and `doctor` the check `tickets` |
+| The claim | `src/protocol/channel/claim.hpp`, `Cell` in `layout.hpp`, `src/guest/socket/claims.*` |
+| When a socket seeks a slot | `src/guest/socket/offers.cpp`. After 16 connections of one request in a row, a listener's next ones wait for their second request |
+| Meetings | `src/guest/link/meeting.*`, `src/agent/broker/meetings.*`, `wire::Meet` and `wire::Decline` |
+| The agent's view of claimed slots | `HeldChannel::lease` reads them from the channel, and `local/loans.cpp` checks each borrowed socket's ticket |
+| Ports that stay on TCP | `src/protocol/wire/port_ranges.hpp` |
+| Deleted | Levels, trials, paces, prospects, siblings, the prompting after a migration, the pause of `NEARWIRE_EAGER`, the hearing's rounds and the order of offers by pace |
+
+**Offers remain as the way out,** at a fixed six calls. A socket offers if it has no ticket, if its peer is not in this kernel, if it has changed hands or been restored, if one of its ports
+is listed, or if the agent has declined. It first withdraws its name, so that its peer offers too. A channel is either claimed or offered, and never both.
+So `src` has not shrunk yet.
+
+FIGURES
+
+TESTS
+
+### What is left
+
+Each part has its own files, apart from the last two.
+
+| Part | Files | Work |
+|---|---|---|
+| 1. The hook's lock | `agent/local/{mailbox,door,survey,sessions}.cpp`, `guest/socket/upkeep.cpp` | `is_bell` and the look at a bell's name call `getsockopt` on the main thread, which now takes a lock that the guest can hold. Move them to errands. **This must precede any default** |
+| 2. Addresses | `sockets/tickets.bpf.c`, `agent/broker/meetings.*` | The first risk above. Then have somebody else try to cross two connections. **This too must precede any default** |
+| 3. Obeying the network | `agent/broker/probing.*` | Probe a dialler that joins after a change, if no other connection stands for its route. A guest can hide a slot by clearing its cell, or forge its ports, so its peer's upkeep should check both. List the ports of all NAT helpers' rules. Add the setting that keeps a first exchange on TCP |
+| 4. Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
+| 5. Restores | `agent/local/{restored,packing}.*` | Write a restored socket's first numbers into its storage, by descriptor. The same goes for connections that are older than the programs |
+| 6. Operations | `packaging`, `src/cli`, `agent/reports`, `docs`, `CHANGELOG.md`, `src/assess` | Default to the root cgroup in the packaged file, detach at removal, and replace programs of another version. Give `ss` a cause for missing tickets. The manual, the forecast and `front/short_lived.ld` still describe levels and paces |
+| 7. Short connections | `guest/socket/{leaving,rerouting,offers}.cpp` | A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
+| 8. Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
+| 9. The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*`, `tests/agent` | After 4 and 5, offers serve only QEMU. The tests that start agents outside a lab then need a cgroup. `Hold` can go, since the cell says the same |
+
+Issue 56's costs of forks, reloads, threads and draining have not been touched.
