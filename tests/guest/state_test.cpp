@@ -60,11 +60,12 @@ TEST(State, AnySocketCanBeClosedAndOnlyOpeningRevivesIt) {
   EXPECT_EQ(reachable_from(kClosed, {Event::kOpen}), std::set{kClosed});
 }
 
-TEST(State, OnlyAStandingOfferTakesASlot) {
+TEST(State, OnlyAStandingOfferOrAClaimTakesASlot) {
   for (const State state : kStates) {
     for (const Event event : kEvents) {
       if (has_slot(state) || !has_slot(successor(state, event))) continue;
-      EXPECT_TRUE(state == kOffered && event == Event::kTakeSlot);
+      EXPECT_TRUE((state == kOffered && event == Event::kTakeSlot) ||
+                  (state == kFresh && event == Event::kClaim));
     }
   }
   EXPECT_EQ(after(kOffered, {Event::kOfferEnds, Event::kTakeSlot}), kFresh);
@@ -86,7 +87,7 @@ TEST(State, NoCallGoesDirectWhileTheGuestMayHaveBytes) {
 
 TEST(State, AForkedChildNeverTakesTheShortPathOnItsParentsSlot) {
   for (const State state : kStates) EXPECT_NE(path_in(successor(state, Event::kBirth)), Path::kRing);
-  EXPECT_FALSE(reachable_from(successor(kRing, Event::kBirth), {Event::kOffer}).contains(kRing));
+  EXPECT_FALSE(reachable_from(successor(kRing, Event::kBirth), {Event::kOffer, Event::kClaim}).contains(kRing));
 }
 
 TEST(State, APinnedSocketIsOfferedOnlyAfterItHasBeenConnectedAnew) {

@@ -197,6 +197,7 @@ void seek_slot(Socket& socket) {
   if (outcome == Claim::kTaken) return note_slot(socket);
   if (!is_worth_agent) return;
   if (outcome == Claim::kNeedsAgent) return offer(socket);
+  begin_session();  // in which the reason is seen
   outcome == Claim::kShared ? back_off(socket, Reason::kForked) : record_of(socket).set_reason(Reason::kOffered);
 }
 

@@ -19,7 +19,8 @@
 //   kOfferEnds    kOffered              kFresh        it is refused, lost with the session, or out of date
 //   kBar          kFresh, kOffered      kPinned       the socket has a barrier
 //   kDisconnect   kOffered, kPinned     kFresh        connect with AF_UNSPEC
-//   kTakeSlot     kFresh, kOffered      kRing         it has claimed or joined a slot, or been given one
+//   kTakeSlot     kOffered              kRing         the agent has paired it
+//   kClaim        kFresh                kRing         it has claimed or joined a slot by its ticket
 //   kBirth        kOffered, kRing,      kFresh        in the child of a fork, which has no slot
 //                 kDraining
 //   kSeal         kRing                 kDraining     anything that ends the rings, at either end
@@ -64,7 +65,8 @@ constexpr Transition kTransitions[] = {
     {Event::kOfferEnds, any_of(kOffered), kFresh},
     {Event::kBar, any_of(kFresh, kOffered), kPinned},
     {Event::kDisconnect, any_of(kOffered, kPinned), kFresh},
-    {Event::kTakeSlot, any_of(kFresh, kOffered), kRing},
+    {Event::kTakeSlot, any_of(kOffered), kRing},
+    {Event::kClaim, any_of(kFresh), kRing},
     {Event::kBirth, any_of(kOffered, kRing, kDraining), kFresh},
     {Event::kSeal, any_of(kRing), kDraining},
     {Event::kEmptied, any_of(kDraining), kFresh},

@@ -25,6 +25,7 @@ enum class Event : uint8_t {
   kBar,
   kDisconnect,
   kTakeSlot,
+  kClaim,
   kBirth,
   kSeal,
   kEmptied,
