@@ -157,10 +157,11 @@ static __always_inline int has_plain_options(const struct sock* socket) {
                       1UL << bpf_core_enum_value(enum sock_flags, SOCK_RCVTSTAMP);
   const long never = ~0UL >> 1;
   const struct tcp_sock* tcp = (const void*)socket;
-  return (BPF_CORE_READ(socket, __sk_common.skc_flags) & flags) == 0 && !BPF_CORE_READ(socket, sk_user_data) &&
-         BPF_CORE_READ(socket, sk_rcvtimeo) == never && BPF_CORE_READ(socket, sk_sndtimeo) == never &&
-         BPF_CORE_READ(socket, sk_max_pacing_rate) == ~0UL && BPF_CORE_READ(socket, sk_rcvlowat) <= 1 &&
-         BPF_CORE_READ(socket, sk_peek_off) < 0 && BPF_CORE_READ_BITFIELD_PROBED(socket, sk_tsflags) == 0 &&
+  return (BPF_CORE_READ(socket, __sk_common.skc_flags) & flags) == 0 &&
+         !BPF_CORE_READ(socket, sk_user_data) && BPF_CORE_READ(socket, sk_rcvtimeo) == never &&
+         BPF_CORE_READ(socket, sk_sndtimeo) == never && BPF_CORE_READ(socket, sk_max_pacing_rate) == ~0UL &&
+         BPF_CORE_READ(socket, sk_rcvlowat) <= 1 && BPF_CORE_READ(socket, sk_peek_off) < 0 &&
+         BPF_CORE_READ_BITFIELD_PROBED(socket, sk_tsflags) == 0 &&
          (BPF_CORE_READ_BITFIELD_PROBED(socket, sk_userlocks) & kSendBufferLocked) == 0 &&
          !BPF_CORE_READ((const struct inet_connection_sock*)socket, icsk_ulp_ops) &&
          BPF_CORE_READ(tcp, notsent_lowat) == 0 && BPF_CORE_READ(tcp, urg_data) == 0 &&

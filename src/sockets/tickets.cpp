@@ -20,8 +20,9 @@ namespace {
 base::Descriptor find_attached(int cgroup, const bpf_program* wanted) {
   std::array<uint32_t, 64> ids{};  // the kernel's limit
   uint32_t count = ids.size();
-  base::check(bpf_prog_query(cgroup, bpf_program__expected_attach_type(wanted), 0, nullptr, ids.data(), &count),
-              "cannot list the cgroup's programs");
+  base::check(
+      bpf_prog_query(cgroup, bpf_program__expected_attach_type(wanted), 0, nullptr, ids.data(), &count),
+      "cannot list the cgroup's programs");
   for (const uint32_t id : std::span(ids).first(count)) {
     base::Descriptor program(std::max(bpf_prog_get_fd_by_id(id), -1));
     bpf_prog_info info{};

@@ -87,7 +87,8 @@ TEST(State, NoCallGoesDirectWhileTheGuestMayHaveBytes) {
 
 TEST(State, AForkedChildNeverTakesTheShortPathOnItsParentsSlot) {
   for (const State state : kStates) EXPECT_NE(path_in(successor(state, Event::kBirth)), Path::kRing);
-  EXPECT_FALSE(reachable_from(successor(kRing, Event::kBirth), {Event::kOffer, Event::kClaim}).contains(kRing));
+  EXPECT_FALSE(
+      reachable_from(successor(kRing, Event::kBirth), {Event::kOffer, Event::kClaim}).contains(kRing));
 }
 
 TEST(State, APinnedSocketIsOfferedOnlyAfterItHasBeenConnectedAnew) {

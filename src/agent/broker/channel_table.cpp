@@ -95,7 +95,8 @@ bool ChannelTable::provide(Party& one, Party& other) {
   const HeldChannel::Ends ends{{{&one, wire::Offer::kLaneOfClaims}, {&other, wire::Offer::kLaneOfClaims}}};
   for (const auto& either : {ends, {ends[1], ends[0]}}) {
     const auto found = by_ends_.find(either);
-    if (found != by_ends_.end() && std::ranges::any_of(found->second, &HeldChannel::has_free_cell)) return true;
+    if (found != by_ends_.end() && std::ranges::any_of(found->second, &HeldChannel::has_free_cell))
+      return true;
   }
   return make(ends) != nullptr;
 }
@@ -183,9 +184,8 @@ std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::End
 HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   const std::optional<Pool::Floor> floor = affordable_floor(ends);
   if (!floor) return nullptr;
-  ChannelName name{
-      channel::kLayoutVersion,      next_id_++,    {ends[0].party->pid, ends[1].party->pid},
-      {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
+  ChannelName name{channel::kLayoutVersion,      next_id_++,    {ends[0].party->pid, ends[1].party->pid},
+                   {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
   if (ends[0].lane == wire::Offer::kLaneOfClaims) name.names = {ends[0].party->name, ends[1].party->name};
   ChannelSupplier* const supplier = ends[0].party->vm.supplier;
   auto bells = supplier ? std::array<base::Descriptor, 2>() : bells_.make_two();

@@ -99,7 +99,11 @@ void HeldChannel::adopt_sealed() {
 }
 
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
-  return {&memory(), slot, static_cast<uint32_t>(side), lease(slot).ends[side].cookie, {names_[side], names_[1 - side]}};
+  return {&memory(),
+          slot,
+          static_cast<uint32_t>(side),
+          lease(slot).ends[side].cookie,
+          {names_[side], names_[1 - side]}};
 }
 
 uint32_t HeldChannel::slots() const {
@@ -353,8 +357,8 @@ bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
   const auto in_offer = [&](const wire::Offer& offer) {
     return ports.contains(offer.local.port) || ports.contains(offer.remote.port);
   };
-  return std::ranges::any_of(
-             live_slots(), [&](uint32_t slot) { return std::ranges::any_of(lease(slot).ends, in_end); }) ||
+  return std::ranges::any_of(live_slots(),
+                             [&](uint32_t slot) { return std::ranges::any_of(lease(slot).ends, in_end); }) ||
          std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
 }
 

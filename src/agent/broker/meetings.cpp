@@ -16,8 +16,9 @@ void Meetings::hear(Party& party, const wire::Meet& message) {
     return introduce(party, *partner, true);
   if (const auto wish = wishes_.extract({message.name, party.name})) {
     if (const auto other = wish.mapped().party.lock())
-      return introduce(party, *other,
-                       message.netns == other->vm.netns_cookie && wish.mapped().netns == party.vm.netns_cookie);
+      return introduce(
+          party, *other,
+          message.netns == other->vm.netns_cookie && wish.mapped().netns == party.vm.netns_cookie);
   }
   if (party.vm.offers->room() <= 0) return party.tell(wire::Decline{.name = message.name});
   const Names names{party.name, message.name};

@@ -40,7 +40,8 @@ void SlotRecalls::look_at(const Ends& ends) {
     if ((!channel::has_unread(ring) && !is_sealed(writer)) || !has_open_run(writer)) continue;
     const Key key(writer.slot, writer.side);
     // The slot may be another connection's by the next look.
-    const uint32_t position = stuck_[key] = (ring.consumed.load() & channel::kPositionMask) ^ writer.cookie << 8;
+    const uint32_t position = stuck_[key] = (ring.consumed.load() & channel::kPositionMask) ^ writer.cookie
+                                                                                                  << 8;
     const auto before = stuck_before_.find(key);
     stands_still |= before != stuck_before_.end() && before->second == position;
   }

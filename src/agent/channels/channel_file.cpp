@@ -31,8 +31,9 @@ void advise(Channel& memory, const BlockSet& blocks, int advice) {
 }  // namespace
 
 std::string ChannelName::text() const {
-  return fmt::format("{}:{}:{}:{}:{}:{}:{}:{}", channel::kMemfdPrefix, layout_version, id, fmt::join(pids, ":"),
-                     fmt::join(lanes, ":"), signer, fmt::join(netns, ":"), fmt::join(names, ":"));
+  return fmt::format("{}:{}:{}:{}:{}:{}:{}:{}", channel::kMemfdPrefix, layout_version, id,
+                     fmt::join(pids, ":"), fmt::join(lanes, ":"), signer, fmt::join(netns, ":"),
+                     fmt::join(names, ":"));
 }
 
 std::optional<ChannelName> ChannelName::parse(const std::string& text) {

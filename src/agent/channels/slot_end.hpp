@@ -20,8 +20,8 @@ struct SlotEnd {
   uint32_t slot;
   uint32_t side;
   uint64_t cookie;  // of the socket that the agent knows it to stand for
-  // If guests take the slots, the cookie is only their word. The socket's ticket must then have these: its own
-  // process's and the other side's.
+  // If guests take the slots, the cookie is only their word. The socket's ticket must then have these: its
+  // own process's and the other side's.
   std::array<uint64_t, 2> names{};
 };
 

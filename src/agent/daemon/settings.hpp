@@ -35,11 +35,11 @@ struct Settings {
   std::string fleet_second_key_file;
   std::string fleet_partition_ms = "1400";  // or "patient" or "never"
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, cgroup, probe_seconds, homes, restart_seconds,
-                                                tcp_vms, tcp_ports, discovery_enabled, discovery_folder,
-                                                discovery_tenant, containers_by_default, metrics_listen,
-                                                log_level, fleet_listen, fleet_peers, fleet_key_file,
-                                                fleet_second_key_file, fleet_partition_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, cgroup, probe_seconds, homes,
+                                                restart_seconds, tcp_vms, tcp_ports, discovery_enabled,
+                                                discovery_folder, discovery_tenant, containers_by_default,
+                                                metrics_listen, log_level, fleet_listen, fleet_peers,
+                                                fleet_key_file, fleet_second_key_file, fleet_partition_ms)
 
 // In the state folder, for `settings_on_disk`.
 inline constexpr char kInvocationFileName[] = "invocation.json";

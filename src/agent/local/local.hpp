@@ -95,8 +95,9 @@ class Local : Session::Handler {
   std::map<std::pair<const Site*, pid_t>, Session*> absent_;           // some of those
   std::set<const Session*> told_of_far_;                               // likewise
   std::unordered_multimap<uint64_t, std::shared_ptr<Pager>> sealing_;  // by channel, until EndSeal
-  std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(), sockets::Conntrack::kHelpersPorts.end()};
-  uint64_t numbers_ = 0;                                               // of sessions
+  std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(),
+                                sockets::Conntrack::kHelpersPorts.end()};
+  uint64_t numbers_ = 0;  // of sessions
 };
 
 }  // namespace nearwire::agent

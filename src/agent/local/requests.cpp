@@ -18,8 +18,9 @@ bool is_valid(const wire::Hello& hello) {
 }
 
 bool is_valid(const wire::Offer& offer) {
-  return offer.descriptor >= 0 && offer.lane != wire::Offer::kLaneOfClaims && sockets::Endpoint::from(offer.local).address.family() ==
-                                      sockets::Endpoint::from(offer.remote).address.family();
+  return offer.descriptor >= 0 && offer.lane != wire::Offer::kLaneOfClaims &&
+         sockets::Endpoint::from(offer.local).address.family() ==
+             sockets::Endpoint::from(offer.remote).address.family();
 }
 
 bool is_valid(const wire::Mapped& mapped) {

@@ -69,7 +69,7 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
     return read_socket_records(mailbox_file_.get(), count);
   }
 
-  uint64_t name = 0;  // of its process, once that has asked to meet another
+  uint64_t name = 0;                    // of its process, once that has asked to meet another
   bool is_group_named = false;          // to the broker
   std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
 
@@ -94,7 +94,7 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   bool is_heard_ = true;
   bool has_turn_ = false;
   bool wants_room_ = false;
-  base::Descriptor socket_;         // while it is absent, the process's pidfd
+  base::Descriptor socket_;  // while it is absent, the process's pidfd
   std::shared_ptr<const Process> process_;
   base::Descriptor mailbox_file_;
   std::shared_ptr<Pager> pager_;

@@ -266,9 +266,9 @@ struct Unanswered {
   std::vector<uint64_t> cookies;  // of the sockets
 };
 
-using Message =
-    std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged, Examined,
-                 Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended, Unanswered, AskedToMeet, PortsKept>;
+using Message = std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged,
+                             Examined, Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended,
+                             Unanswered, AskedToMeet, PortsKept>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

@@ -133,9 +133,8 @@ std::function<json()> report_figures(const Broker& broker, const RunningTotals& 
   const ChannelTable& channels = broker.parties.channels();
   snapshot->channels.reserve(channels.all().size());
   for (const auto& [id, link] : channels.all()) {
-    snapshot->channels.push_back({link->file(),
-                                  link->slots(),
-                                  {currents.at(&link->vm(0)), currents.at(&link->vm(1))}});
+    snapshot->channels.push_back(
+        {link->file(), link->slots(), {currents.at(&link->vm(0)), currents.at(&link->vm(1))}});
   }
   for (const HeldChannel* ended : channels.ended()) snapshot->ended.push_back(ended->file());
   return [snapshot] { return figures_of(*snapshot); };

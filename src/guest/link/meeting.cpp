@@ -21,7 +21,8 @@ Stranger& entry_for(uint64_t name) {
   constexpr int64_t kLongestDelay = 20 * kMillisecond;
   Stranger& entry = strangers[name % std::size(strangers)];
   if (entry.era != era) entry = {name, 0, era, false, false};
-  if (entry.name != name) entry = {name, std::min(entry.ask_at, rough_now() + kLongestDelay), era, false, false};
+  if (entry.name != name)
+    entry = {name, std::min(entry.ask_at, rough_now() + kLongestDelay), era, false, false};
   return entry;
 }
 

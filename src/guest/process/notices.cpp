@@ -84,7 +84,8 @@ void read_messages() {
     if (message->type == wire::Type::kDecline) accept_decline(message->decline.name);
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
-    if (message->type == wire::Type::kFar && message->far.address_hash != 0) note_far(message->far.address_hash);
+    if (message->type == wire::Type::kFar && message->far.address_hash != 0)
+      note_far(message->far.address_hash);
   }
 }
 

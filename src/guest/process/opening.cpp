@@ -53,9 +53,10 @@ void follow_new_socket(long descriptor, Holders::Start start, const Socket* list
   // Before the lock, which every thread that connects or closes needs.
   // A dialler signs at once, so that its acceptor finds its name.
   const auto number = static_cast<int>(descriptor);
-  const uint64_t cookie = !may_follow_descriptors()             ? 0
-                          : start == Holders::Start::kMadeToDial ? ask_for_ticket(number, wire::Question::kSign).cookie
-                                                                 : cookie_of(number);
+  const uint64_t cookie = !may_follow_descriptors() ? 0
+                          : start == Holders::Start::kMadeToDial
+                              ? ask_for_ticket(number, wire::Question::kSign).cookie
+                              : cookie_of(number);
   const Locked locked(process_lock);
   Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, start);
   if (socket == nullptr || listener == nullptr) return;

@@ -9,7 +9,6 @@
 #include <span>
 
 #include "guest/socket/offers.hpp"
-#include "guest/socket/offers.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"

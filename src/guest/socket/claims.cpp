@@ -58,7 +58,9 @@ class Taking {
   Taking& operator=(const Taking&) = delete;
 
   bool try_in(Mapping& mapping) {
-    const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping) : mark() ? claim_in(mapping, ticket_) : kNoSlot;
+    const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping)
+                          : mark()                 ? claim_in(mapping, ticket_)
+                                                   : kNoSlot;
     if (slot != kNoSlot) enter_slot(socket_, mapping, slot, &ticket_);
     return slot != kNoSlot;
   }

@@ -16,8 +16,8 @@ enum class Claim {
   kNeedsAgent,  // only an offer can bring it a slot
 };
 
-// With process_lock, for a socket in State::kFresh. It asks for a channel if `deserves_channel`, or if this is
-// not the first connection to that process.
+// With process_lock, for a socket in State::kFresh. It asks for a channel if `deserves_channel`, or if this
+// is not the first connection to that process.
 Claim claim(Socket& socket, bool deserves_channel);
 
 }  // namespace nearwire::guest

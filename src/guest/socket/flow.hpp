@@ -29,7 +29,7 @@ struct Rerouting {
   uint8_t upkeeps;
   Atomic<bool> was_seen;
   bool has_sent_nothing;  // by the ticket with which it took its slot, until its first write
-  uint8_t early_writes;  // in a row, that lacked only an acknowledgement to use the ring
+  uint8_t early_writes;   // in a row, that lacked only an acknowledgement to use the ring
 };
 
 struct Flow {

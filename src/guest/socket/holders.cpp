@@ -103,7 +103,8 @@ bool Holders::has_claim_lasted(File& socket) const {
 bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
   const int descriptor = socket.descriptor;
   set_lasting_mark(descriptor, wire::kSlotMarks, 0, wire::kSlotMarks.length);
-  if (has_shown_cookie && !may_be_shared() && slots_held_off == 0 && !find_mark(descriptor, wire::kOutsideMark))
+  if (has_shown_cookie && !may_be_shared() && slots_held_off == 0 &&
+      !find_mark(descriptor, wire::kOutsideMark))
     return true;
   const Census found = census(descriptor);
   if (found != Census::kAlone && !(found == Census::kChangedHands && has_claim_lasted(socket))) {

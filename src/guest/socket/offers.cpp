@@ -198,7 +198,8 @@ void seek_slot(Socket& socket) {
   if (!is_worth_agent) return;
   if (outcome == Claim::kNeedsAgent) return offer(socket);
   begin_session();  // in which the reason is seen
-  outcome == Claim::kShared ? back_off(socket, Reason::kForked) : record_of(socket).set_reason(Reason::kOffered);
+  outcome == Claim::kShared ? back_off(socket, Reason::kForked)
+                            : record_of(socket).set_reason(Reason::kOffered);
 }
 
 // NEARWIRE_EAGER pairs two sockets of one process, whose thread may never come to the other one.
@@ -322,7 +323,7 @@ void note_foreign_epoll_set() {
 void seek_slot_ahead(Socket& socket, Ahead ahead) {
   Offering& offering = socket.offering;
   const Offering* listener = listener_of(socket);
-  const bool is_useful = listener != nullptr ? listener->brief_run < kBriefRun && !offering.has_asked
+  const bool is_useful = listener != nullptr        ? listener->brief_run < kBriefRun && !offering.has_asked
                          : ahead == Ahead::kOfWrite ? offering.traffic == 0 || offering.tcp_reads != 0
                                                     : ahead == Ahead::kOfRead && offering.traffic == 0;
   if (!is_useful || !may_seek(socket)) return;

@@ -1,8 +1,8 @@
-// When a connection seeks a slot, and what becomes of that. It takes one by its ticket if it can (claims.hpp),
-// and is otherwise offered to the agent.
+// When a connection seeks a slot, and what becomes of that. It takes one by its ticket if it can
+// (claims.hpp), and is otherwise offered to the agent.
 //
-// A new connection seeks one ahead of its first calls, if the process has any channel. Any other does so after
-// calls that have moved bytes over TCP, which also shows that the network still carries it.
+// A new connection seeks one ahead of its first calls, if the process has any channel. Any other does so
+// after calls that have moved bytes over TCP, which also shows that the network still carries it.
 #pragma once
 
 #include "guest/link/far_addresses.hpp"

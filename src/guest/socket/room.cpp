@@ -87,7 +87,8 @@ uint32_t most_unsent(int descriptor) {
 void load_ring_limit(Socket& socket) {
   uint32_t unsent = 0;
   get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
-  set_ring_limit_by(socket, kSendBuffer.size(socket.descriptor), kSendBuffer.is_locked(socket.descriptor), unsent);
+  set_ring_limit_by(socket, kSendBuffer.size(socket.descriptor), kSendBuffer.is_locked(socket.descriptor),
+                    unsent);
 }
 
 void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t unsent) {

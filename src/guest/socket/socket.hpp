@@ -83,7 +83,7 @@ struct Offering {
   int64_t retry_at;    // after a refusal
   uint64_t tcp_bytes;  // moved by slow calls since it last took a slot
   uint8_t refusals;
-  uint8_t refusal;   // the wire::Reason for the last of those
+  uint8_t refusal;      // the wire::Reason for the last of those
   bool has_tried;       // the slow call that is under way has sought a slot for it
   bool was_awaited;     // NEARWIRE_EAGER has done all that it will for it
   bool found_no_bells;  // so a poll has taken it off its rings. See wait/poll.cpp

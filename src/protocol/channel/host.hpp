@@ -40,8 +40,8 @@ inline void reset_slot(const View& view, uint32_t slot) {
   channel.slots[slot] = Slot{};
   for (uint32_t side = 0; side < 2; ++side) {
     End& end = channel.end(slot, side);
-    for (auto* flag : {&end.run_word, &end.awaits_room, &end.has_dialled,
-                       &end.always_resets, &end.has_ended, &end.taken_error})
+    for (auto* flag : {&end.run_word, &end.awaits_room, &end.has_dialled, &end.always_resets, &end.has_ended,
+                       &end.taken_error})
       flag->store_release(0);
     end.ended_at.store_release(0);
     end.hold.store(Hold::kGranted);

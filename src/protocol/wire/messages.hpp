@@ -107,8 +107,8 @@ struct Offer {
   Type type = Type::kOffer;
   uint8_t flags;
   uint8_t unused[3];
-  uint64_t token;    // the guest's own, returned in Attach or Refuse
-  uint64_t cookie;   // SO_COOKIE
+  uint64_t token;   // the guest's own, returned in Attach or Refuse
+  uint64_t cookie;  // SO_COOKIE
   int32_t descriptor;
   // Zeros if the guest knows that it is the only holder. Otherwise the agent refuses the offer unless the
   // kernel counts just these.
@@ -119,8 +119,8 @@ struct Offer {
   Endpoint remote;
 };
 
-// The sender has a connection with the process of that name, by its ticket (ticket.h), and no room in a channel
-// with it. The answer is a Grant or a Decline, once that process has asked too.
+// The sender has a connection with the process of that name, by its ticket (ticket.h), and no room in a
+// channel with it. The answer is a Grant or a Decline, once that process has asked too.
 struct Meet {
   static constexpr int64_t kRepeatMs = 1000;
 
@@ -176,7 +176,7 @@ struct Refuse {
   Type type = Type::kRefuse;
   uint32_t reason;  // a Reason
   uint64_t token;
-  uint64_t is_kept = 0;      // 1 if the agent keeps the offer after all, and pairs it when there is room
+  uint64_t is_kept = 0;  // 1 if the agent keeps the offer after all, and pairs it when there is room
 };
 
 // No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.

@@ -33,7 +33,8 @@ class PortRanges {
     for (const auto& each : ranges_) {
       const uint32_t range = each.load();
       if (range == 0) break;
-      if (std::ranges::any_of(ports, [=](uint32_t port) { return port >= first_of(range) && port <= last_of(range); }))
+      if (std::ranges::any_of(
+              ports, [=](uint32_t port) { return port >= first_of(range) && port <= last_of(range); }))
         return true;
     }
     return changes % 2 != 0 || changes_.load() != changes;
