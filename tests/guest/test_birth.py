@@ -28,7 +28,7 @@ while True:
 """
 
 # Each line is an order, and is answered with the number of segments of data that TCP carried for it. The
-# server takes its events in order, so an answer on `first` shows that it has accepted what was dialled before.
+# server takes its events in order, so an answer on `first` shows that it has accepted every earlier dial.
 CLIENT = """
 import os, socket, sys
 dial = lambda: socket.create_connection(sys.argv[1:3])

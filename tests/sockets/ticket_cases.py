@@ -208,7 +208,8 @@ def other_questions():
     for length in 8, 64, 68, 1024:
         assert len(dialler.getsockopt(socket.SOL_SOCKET, SO_COOKIE, length)) == 8
     value, length = ctypes.create_string_buffer(8192), ctypes.c_int(8192)
-    assert libc.getsockopt(dialler.fileno(), socket.SOL_SOCKET, socket.SO_TYPE, value, ctypes.byref(length)) == 0
+    question = dialler.fileno(), socket.SOL_SOCKET, socket.SO_TYPE
+    assert libc.getsockopt(*question, value, ctypes.byref(length)) == 0
     assert length.value == 4 and value.raw[0] == socket.SOCK_STREAM
 
 
