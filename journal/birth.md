@@ -122,9 +122,48 @@ One guess was wrong. An acceptor that leaves its cell open does no harm, since t
 is listed, or if the agent has declined. It first withdraws its name, so that its peer offers too. A channel is either claimed or offered, and never both.
 So `src` has not shrunk yet.
 
-FIGURES
+### Figures
 
-TESTS
+**No goal of issue 56 is met.** Each figure is one round from a cold start, on eight cores of a machine whose other 24 were overloaded, so none is firm.
+A gain is requests per CPU-second over TCP's in the same run. "Before" is the recall with offers and levels.
+
+| `nearwire bench` | Claims | Before | Socket map | Other figures of the claims |
+|---|---|---|---|---|
+| `dense` at 40%, after 12 s | 1.26 | 1.14 | 1.44 | p99 0.91 of TCP's, 96% on rings against 76% before, 614 MiB, the agent 0.28 cores |
+| `dense` at 40%, after 8 s | 0.99 | | | p99 3.0, 93% on rings. It had 0.39 cores stolen, and TCP 0.08 |
+| `dense` at peak, the same run | 1.56 | | | p99 0.91, 92% on rings, 765 MiB. One request timed out three times, and none of TCP's did |
+| `dense` in its third second, twice | 0.64, 0.81 | 0.65 | 1.13 | It takes 9 s to reach 95% on rings |
+| `short`, preforked, twice | 0.59, 0.61 | | 1.31 | 91% on rings, p99 6 times TCP's. With offers at six calls and no levels it is 0.69 |
+| `connect`, preforked, twice | 0.81, 0.83 | | 0.98 | Nothing on rings. Without the programs it is 0.92 |
+
+**Why `dense` stops there.** Of the busy samples at 40%, ringing bells is 18%, and waiting in `epoll` about 25%. A request still makes 74 switches, as on TCP, on five homes for three cores of load.
+Connecting and closing are 10%, and all `getsockopt` calls 3%, of which the claim is under a half. The agent is 8%. It pairs nothing now: its largest parts are listing sockets and `madvise` on pools.
+So pairing is no longer the loss, and waking is. The prototype's 1.34 had no agent. Desks would cut the channels from about 5,900 to 400, and with them the memory, the slow start and the agent's ticks.
+
+**Why short connections lose.** That benchmark has blocking threads. On rings it makes 5.5 switches a request against TCP's 2.7 to 3.1, and leaves 44% of the cores idle against 7%.
+Futex wakes and sleeps are 28% of the busy samples, and the ticket, the marks and the claim under a tenth. Threads also wait for `process_lock`, under which a close wakes its peer and a claim makes its calls.
+The guess that fewer system calls would be enough was wrong. Until this is mended, **the levels' deletion is a regression for such services**, and they should stay on TCP.
+
+**Why one request loses.** The programs take about 5% of the busy samples, a third of it in making each socket's storage, although the ticket is never used. An acceptor needs no storage until it signs.
+A socket's first twelve calls also take the slow path now.
+
+### Tests
+
+The whole suite has not run. Nothing has run under the sanitizers, through CRIU or between VMs under QEMU, and the manual has not been changed.
+
+| Result | Tests |
+|---|---|
+| Pass, by claims | `guest.birth`, `sockets.tickets`, `guest.offers`, `guest.many_peers`, `sockets.changing_hands`, `migration.totals`, `migration.sleepers`, `threads.pollers`, `waiting.rules`, `doctor`, `structure.layers`, and the two cases of `chaos.mortals` with faults |
+| Pass, before the hearing's rounds went | The differential cases through libc in the states `rings` and `sealed`, and `programs.holders`, `idle_child`, `passing`, `web`, `stores`, `hand_back` and `peers` |
+| Pass, by offers | Ten suites of `tests/agent` |
+| Fails by design | `migration.reunion`. An idle connection now returns at its next use, and the test expects it unprompted. It needs a decision |
+| **Fails, a wrong result** | `test_a_firewalls_helper_gets_all_the_bytes` in `rerouting.here`. A connection with a NAT helper on an unusual port takes rings. See part 3 |
+| Fails | Five cases of `isolation`. Its mock guests offer without withdrawing their names, so their honest peers wait for a claim. No rogue has attacked a claimed channel yet |
+| Failed, and has a fix that has not run | `guest.units`, and the case `forked` of `programs.reasons` |
+| Hung once | `migration.full_rings`. Two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. It happens without tickets too |
+IPVS_LINE
+
+The tests of levels, paces and quiet connections went with their code. `guest.offers` now expects connections of ten requests on rings, and `Crowd` and `State` follow the new rules.
 
 ### What is left
 
@@ -138,7 +177,7 @@ Each part has its own files, apart from the last two.
 | 4. Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
 | 5. Restores | `agent/local/{restored,packing}.*` | Write a restored socket's first numbers into its storage, by descriptor. The same goes for connections that are older than the programs |
 | 6. Operations | `packaging`, `src/cli`, `agent/reports`, `docs`, `CHANGELOG.md`, `src/assess` | Default to the root cgroup in the packaged file, detach at removal, and replace programs of another version. Give `ss` a cause for missing tickets. The manual, the forecast and `front/short_lived.ld` still describe levels and paces |
-| 7. Short connections | `guest/socket/{leaving,rerouting,offers}.cpp` | A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
+| 7. Short connections | `guest/socket/{leaving,rerouting,offers}.cpp`, `guest/link/sleep.cpp` | Mend the two losses above, or keep blocking sockets on TCP for longer. A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
 | 8. Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
 | 9. The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*`, `tests/agent` | After 4 and 5, offers serve only QEMU. The tests that start agents outside a lab then need a cgroup. `Hold` can go, since the cell says the same |
 
