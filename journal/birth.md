@@ -161,7 +161,7 @@ The whole suite has not run. Nothing has run under the sanitizers, through CRIU 
 | Fails | Five cases of `isolation`. Its mock guests offer without withdrawing their names, so their honest peers wait for a claim. No rogue has attacked a claimed channel yet |
 | Failed, and has a fix that has not run | `guest.units`, and the case `forked` of `programs.reasons` |
 | Hung once | `migration.full_rings`. Two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. It happens without tickets too |
-IPVS_LINE
+| Pass on Debian's kernel, emulated | Six cases of `sockets.tickets`, with IPVS, which this machine's kernel lacks |
 
 The tests of levels, paces and quiet connections went with their code. `guest.offers` now expects connections of ten requests on rings, and `Crowd` and `State` follow the new rules.
 
