@@ -131,8 +131,10 @@ A gain is requests per CPU-second over TCP's in the same run. "Before" is the re
 |---|---|---|---|---|
 | `dense` at 40%, after 12 s | 1.26 | 1.14 | 1.44 | p99 0.91 of TCP's, 96% on rings against 76% before, 614 MiB, the agent 0.28 cores |
 | `dense` at 40%, after 8 s | 0.99 | | | p99 3.0, 93% on rings. It had 0.39 cores stolen, and TCP 0.08 |
-| `dense` at peak, the same run | 1.56 | | | p99 0.91, 92% on rings, 765 MiB. One request timed out three times, and none of TCP's did |
-| `dense` in its third second, twice | 0.64, 0.81 | 0.65 | 1.13 | It takes 9 s to reach 95% on rings |
+| `dense` at 40%, after 12 s, again | 0.98 | | 1.19 | p99 3.7, 95% on rings, six homes where the first run had five. One request failed, and none of TCP's did |
+| `dense` at peak, in that run | 1.87 | | 1.67 | p99 0.56, 92% on rings, 800 MiB. 11 requests failed, against 2 on TCP. Nobody has looked why |
+| `dense` at peak, after the run of 8 s | 1.56 | | | p99 0.91, 92% on rings, 765 MiB. One request failed, and none of TCP's did |
+| `dense` in its third second, three times | 0.64 to 0.82 | 0.65 | 1.13, 1.45 | It takes 8 to 9 s to reach 95% on rings |
 | `short`, preforked, twice | 0.59, 0.61 | | 1.31 | 91% on rings, p99 6 times TCP's. With offers at six calls and no levels it is 0.69 |
 | `connect`, preforked, twice | 0.81, 0.83 | | 0.98 | Nothing on rings. Without the programs it is 0.92 |
 
