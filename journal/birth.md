@@ -155,14 +155,14 @@ The whole suite has not run. Nothing has run under the sanitizers, through CRIU 
 
 | Result | Tests |
 |---|---|
-| Pass, by claims | `guest.birth`, `sockets.tickets`, `guest.offers`, `guest.many_peers`, `sockets.changing_hands`, `migration.totals`, `migration.sleepers`, `threads.pollers`, `waiting.rules`, `doctor`, `structure.layers`, and the two cases of `chaos.mortals` with faults |
-| Pass, before the hearing's rounds went | The differential cases through libc in the states `rings` and `sealed`, and `programs.holders`, `idle_child`, `passing`, `web`, `stores`, `hand_back` and `peers` |
+| Pass, by claims | `differential.cases`, `chaos`, `programs.holders`, `hand_back` and `reasons`, `guest.units`, `guest.birth`, `sockets.tickets`, `guest.offers`, `guest.many_peers`, `sockets.changing_hands`, `migration.totals`, `migration.sleepers`, `threads.pollers`, `waiting.rules`, `doctor`, `structure.layers`, and the two cases of `chaos.mortals` with faults |
+| Pass, before the hearing's rounds went | `programs.idle_child`, `passing`, `web`, `stores` and `peers` |
 | Pass, by offers | Ten suites of `tests/agent` |
 | Fails by design | `migration.reunion`. An idle connection now returns at its next use, and the test expects it unprompted. It needs a decision |
 | **Fails, a wrong result** | `test_a_firewalls_helper_gets_all_the_bytes` in `rerouting.here`. A connection with a NAT helper on an unusual port takes rings. See part 3 |
 | Fails | Five cases of `isolation`. Its mock guests offer without withdrawing their names, so their honest peers wait for a claim. No rogue has attacked a claimed channel yet |
-| Failed, and has a fix that has not run | `guest.units`, and the case `forked` of `programs.reasons` |
-| Hung once | `migration.full_rings`. Two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. It happens without tickets too |
+| Has not finished | `migration.stream`. One run ended after 863 migrations with "the hypervisor was killed", while its programs were being linked anew, which may be the cause. Its seed was 1436877484. Another was stopped after four minutes |
+| Hung twice, and passed once | `migration.full_rings`. The first hang was traced: two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. That happens without tickets too. The second was not traced |
 | Pass on Debian's kernel, emulated | Six cases of `sockets.tickets`, with IPVS, which this machine's kernel lacks |
 
 The tests of levels, paces and quiet connections went with their code. `guest.offers` now expects connections of ten requests on rings, and `Crowd` and `State` follow the new rules.
