@@ -161,7 +161,7 @@ The whole suite has not run. Nothing has run under the sanitizers, through CRIU 
 | Fails by design | `migration.reunion`. An idle connection now returns at its next use, and the test expects it unprompted. It needs a decision |
 | **Fails, a wrong result** | `test_a_firewalls_helper_gets_all_the_bytes` in `rerouting.here`. A connection with a NAT helper on an unusual port takes rings. See part 3 |
 | Fails | Five cases of `isolation`. Its mock guests offer without withdrawing their names, so their honest peers wait for a claim. No rogue has attacked a claimed channel yet |
-| Has not finished | `migration.stream`. One run ended after 863 migrations with "the hypervisor was killed", while its programs were being linked anew, which may be the cause. Its seed was 1436877484. Another was stopped after four minutes |
+| Has not finished | `migration.stream`. One run ended after 863 migrations with "the hypervisor was killed", while its programs were being linked anew, which may be the cause. Its seed was 1436877484. Another was stopped after four minutes. With 150 migrations in place of 1,000 it passes |
 | Hung twice, and passed once | `migration.full_rings`. The first hang was traced: two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. That happens without tickets too. The second was not traced |
 | Pass on Debian's kernel, emulated | Six cases of `sockets.tickets`, with IPVS, which this machine's kernel lacks |
 
