@@ -16,6 +16,7 @@
 
 #include "base/error.hpp"
 #include "base/netns.hpp"
+#include "sockets/helper_rules.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -46,8 +47,8 @@ struct Ipv6 {
 };
 
 // Both versions number their options alike.
-template <typename Version>
-void mix_table(size_t& digest, int socket, const std::string& name) {
+template <typename Version, typename Visit>
+void read_table(int socket, const std::string& name, Visit visit) {
   using Table = typename Version::Table;
   typename Version::Info info{};
   name.copy(info.name, sizeof info.name - 1);
@@ -62,13 +63,14 @@ void mix_table(size_t& digest, int socket, const std::string& name) {
   for (size_t offset = sizeof(Table); offset < bytes.size();) {
     auto* const rule = reinterpret_cast<typename Version::Rule*>(&bytes[offset]);
     rule->counters = {};
+    visit(std::string_view(&bytes[offset], rule->next_offset), rule->target_offset);
     offset += rule->next_offset;
   }
-  mix(digest, bytes.data(), bytes.size());
 }
 
-template <typename Version>
-void mix_tables(size_t& digest, int netns, base::Descriptor& list) {
+// Shows `visit` each rule, and where its target begins, in the tables whose names `is_wanted` accepts.
+template <typename Version, typename IsWanted, typename Visit>
+void read_tables(int netns, base::Descriptor& list, IsWanted is_wanted, Visit visit) {
   if (!list && access(Version::kModule, F_OK) != 0) return;
   if (!list) {
     const base::NetnsVisit visit(netns);
@@ -82,7 +84,7 @@ void mix_tables(size_t& digest, int netns, base::Descriptor& list) {
   });
   std::istringstream names(text.data());
   for (std::string name; names >> name;) {
-    if (name != "nat") mix_table<Version>(digest, socket.get(), name);
+    if (is_wanted(name)) read_table<Version>(socket.get(), name, visit);
   }
 }
 
@@ -108,12 +110,26 @@ bool LegacyRules::may_exist() {
 
 size_t LegacyRules::digest() {
   size_t digest = 0;
-  mix_tables<Ipv4>(digest, netns_, table_lists_[0]);
-  mix_tables<Ipv6>(digest, netns_, table_lists_[1]);
+  const auto is_wanted = [](const std::string& table) { return table != "nat"; };
+  const auto add = [&](std::string_view rule, size_t) { mix(digest, rule.data(), rule.size()); };
+  read_tables<Ipv4>(netns_, table_lists_[0], is_wanted, add);
+  read_tables<Ipv6>(netns_, table_lists_[1], is_wanted, add);
   if (!sets_ && access(kSetsModule, F_OK) == 0)
     base::in_netns(netns_, [this] { sets_.emplace(NETLINK_NETFILTER); });
   if (sets_) mix_sets(digest, *sets_);
   return digest;
+}
+
+bool LegacyRules::has_helper_target() {
+  bool is_found = false;
+  const auto is_wanted = [](const std::string& table) { return table == "raw"; };
+  const auto look = [&](std::string_view rule, size_t target) {
+    is_found |= assigns_helper(rule.substr(target + offsetof(xt_entry_target, u.user.name)),
+                               rule.substr(target + sizeof(xt_entry_target)));
+  };
+  read_tables<Ipv4>(netns_, table_lists_[0], is_wanted, look);
+  read_tables<Ipv6>(netns_, table_lists_[1], is_wanted, look);
+  return is_found;
 }
 
 }  // namespace nearwire::sockets

@@ -20,6 +20,8 @@ class LegacyRules {
   // It changes when a rule or a set does, and is 0 if there are none. The table `nat` is left out, since only
   // a connection's first packet meets it. This loads no module, and makes no table. It may wait for a writer.
   size_t digest();
+  // See helper_rules.hpp.
+  bool has_helper_target();
 
   // False if the kernel has none of their modules, so that no namespace needs a look.
   static bool may_exist();

@@ -3,6 +3,9 @@
 // Proves that two sockets are the ends of one connection. Each end has an entry under the connection's two
 // first sequence numbers, and reads the other's. Address translation leaves those numbers alone, and the two
 // legs of a proxy do not share them. protocol/wire/ticket.h has the questions.
+//
+// Root in another VM can work the numbers out in time, and make a socket that has them. So an acceptor is
+// bound at its handshake to the dialler that has just been entered, and neither ever has another peer.
 #include <linux/bpf.h>
 // These need the types above.
 #include <bpf/bpf_core_read.h>
@@ -12,6 +15,9 @@
 #include "protocol/wire/ticket.h"
 
 enum { kSocketLevel = 1, kCookieOption = 57, kNonblocking = 04000, kAsync = 020000, kSendBufferLocked = 1 };
+
+// A handshake's last packet may take this long, in nanoseconds. The ends of a slower one have no peer.
+#define LONGEST_HANDSHAKE 1000000000
 
 // The fields that are read. libbpf finds their places in the running kernel.
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
@@ -63,6 +69,7 @@ struct Firsts {
 // and a copy counts only if its sum fits its key.
 struct Entry {
   __u64 cookie, name, netns;
+  __u64 bond;  // a dialler has the time of its handshake, and an acceptor its dialler's cookie
   __u16 ports[2];
   __u32 unused;
   __u64 sum;
@@ -71,7 +78,7 @@ struct Entry {
 struct Stored {
   struct Firsts firsts;
   __u32 has_firsts;
-  __u64 name, peers_name;
+  __u64 name, peers_name, bond;
 };
 
 struct {
@@ -96,7 +103,7 @@ static __always_inline __u64 mix(__u64 sum, __u64 word) {
 static __always_inline __u64 sum_of(const struct Firsts* key, const struct Entry* entry) {
   const __u64 small = (__u64)key->has_dialled << 32 | (__u32)entry->ports[0] << 16 | entry->ports[1];
   const __u64 of_key = mix(mix(1, (__u64)key->own << 32 | key->peers), small);
-  return mix(mix(mix(of_key, entry->cookie), entry->name), entry->netns);
+  return mix(mix(mix(mix(of_key, entry->cookie), entry->name), entry->netns), entry->bond);
 }
 
 // Its cookie is 0 if there is none.
@@ -144,10 +151,16 @@ int nearwire_greet1(struct bpf_sock_ops* event) {
   stored->firsts = (struct Firsts){tcp->snd_una - *(const volatile __u64*)&tcp->bytes_acked + has_dialled,
                                    tcp->rcv_nxt - *(const volatile __u64*)&tcp->bytes_received, has_dialled};
   stored->has_firsts = 1;
+  stored->bond = bpf_ktime_get_coarse_ns();
+  if (!has_dialled) {
+    const struct Entry dialler = find_peer(&stored->firsts);
+    stored->bond = stored->bond < dialler.bond + LONGEST_HANDSHAKE ? dialler.cookie : 0;
+  }
   bpf_sock_ops_cb_flags_set(event, event->bpf_sock_ops_cb_flags | BPF_SOCK_OPS_STATE_CB_FLAG);
   enter(&stored->firsts, (struct Entry){bpf_get_socket_cookie(event),
                                         stored->name,
                                         bpf_get_netns_cookie(event),
+                                        stored->bond,
                                         {socket->src_port, bpf_ntohs(socket->dst_port)}});
   return 1;
 }
@@ -189,11 +202,15 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
                                  __u64 name, struct nearwire_ticket* ticket) {
   const struct bpf_tcp_sock* tcp = bpf_tcp_sock(socket);
   if (!tcp || !stored->has_firsts || socket->state != BPF_TCP_ESTABLISHED) return;
-  const struct Entry own = {
-      ticket->cookie, name, bpf_get_netns_cookie(call), {socket->src_port, bpf_ntohs(socket->dst_port)}};
+  const struct Entry own = {ticket->cookie,
+                            name,
+                            bpf_get_netns_cookie(call),
+                            stored->bond,
+                            {socket->src_port, bpf_ntohs(socket->dst_port)}};
   enter(&stored->firsts, own);
   if (name == TICKET_WITHDRAWN) return;
-  const struct Entry peer = find_peer(&stored->firsts);
+  struct Entry peer = find_peer(&stored->firsts);
+  if (stored->firsts.has_dialled ? peer.bond != own.cookie : peer.cookie != own.bond) peer = (struct Entry){};
   stored->peers_name = peer.name;
   ticket->peers_cookie = peer.cookie;
   ticket->peers_netns = peer.netns;
@@ -202,6 +219,7 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
     ticket->peers_ports[index] = peer.ports[index];
   }
   ticket->has_dialled = stored->firsts.has_dialled;
+  if (ticket->has_dialled) ticket->dialled_at = own.bond;
   if (peer.name != 0 && peer.name != TICKET_WITHDRAWN) describe(socket, tcp, &stored->firsts, ticket);
 }
 
@@ -210,8 +228,11 @@ SEC("cgroup/getsockopt")
 int nearwire_reply1(struct bpf_sockopt* call) {
   struct nearwire_ticket* ticket = call->optval;
   const void* end = call->optval_end;
-  // Before Linux 6.5, a longer answer than a program can see fails unless this leaves it alone.
-  if (call->optlen > 4096 || (void*)ticket + 1 > end) *(volatile __s32*)&call->optlen = 0;
+  // A length of 0 leaves the kernel's answer alone. Otherwise one that is longer than the buffer would fail,
+  // and a failure would lose the length that the kernel asks for.
+  __u64 length = (__u32)call->optlen;
+  barrier_var(length);
+  if (call->retval != 0 || length > 4096 || (void*)ticket + length > end) *(volatile __s32*)&call->optlen = 0;
   if (call->level != kSocketLevel || call->optname != kCookieOption || call->retval != 0 ||
       (void*)ticket + TICKET_SIGN > end || (void*)ticket + TICKET_WITHDRAW + 1 <= end)
     return 1;

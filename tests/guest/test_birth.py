@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import PYTHON, wait_until
@@ -49,6 +50,12 @@ def dial_ahead(count):
 def use_at_once(requests):
     with dial() as connection:
         return ask(connection, requests)
+def is_answered(connection):
+    try:
+        ask(connection, 1)
+    except TimeoutError:
+        return 0
+    return 1
 first = dial()
 for line in sys.stdin:
     exec(line)
@@ -150,3 +157,37 @@ def test_the_operators_switch_holds(lab, switch):
     wait_until(lambda: client.order("answer = ask(first, 20)") == 40, "TCP")
     assert client.order("answer = ask(first, 2000)") == 4000
     assert client.use_new_pool(20) == 20 * 4
+
+
+def test_a_setting_keeps_each_first_exchange_on_tcp(make_lab):
+    client = Client(make_lab(1, 2, up_args=["--set", "tcp.first_exchange=true"]))
+    assert client.order("pool = dial_ahead(20); answer = min(ask(each, 1) for each in pool)") == 2
+    for index in range(20):
+        client.await_rings(f"pool[{index}]")
+
+
+HELPERS = {
+    "nftables": """nft 'table inet helped { ct helper commands { type "ftp" protocol tcp; }
+        chain leaving { type filter hook output priority 0; ct state new ct helper set "commands"; }; }'""",
+    "iptables": "iptables-nft -t raw -A OUTPUT -p tcp -j CT --helper ftp",
+    "legacy": "iptables-legacy -t raw -A OUTPUT -p tcp -j CT --helper ftp",
+}
+
+
+@pytest.mark.parametrize("firewall", HELPERS)
+def test_a_helper_on_any_port_gets_all_the_bytes(lab, firewall):
+    client = Client(lab)
+    lab.run("vm1", "sh", "-c", HELPERS[firewall], plain=True)
+    wait_until(lambda: client.use_new_pool(1) == 4, "the agent to find the rule")
+    client.await_rings("first")
+    assert client.order("answer = ask(dial_ahead(1)[0], 2000)") == 4000
+
+
+def test_a_dialler_that_joins_after_a_change_obeys_it(make_lab):
+    lab = make_lab(1, 2, up_args=["--set", "probe_seconds=0"])
+    client = Client(lab)
+    port = client.order("late = dial_ahead(1)[0]; late.settimeout(2); answer = late.getsockname()[1]")
+    lab.run("vm0", "iptables", "-A", "INPUT", "-p", "tcp", "--sport", port, "-j", "DROP", plain=True)
+    time.sleep(1.5)  # the probes that follow a change are over
+    wait_until(lambda: client.order("answer = is_answered(late)") == 0, "the rule to hold")
+    client.await_rings("first")

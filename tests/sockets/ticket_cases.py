@@ -7,11 +7,13 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 
-FORMAT = "5Q4H4B3I"
+FORMAT = "6Q4H4B3I"
 SIGN, LOOK, WITHDRAW = (struct.calcsize(FORMAT) + more for more in (1, 2, 3))
-FIELDS = "cookie name peers_name peers_cookie peers_netns port far_port peers_port peers_far_port has_dialled"
-Ticket = collections.namedtuple("Ticket", f"{FIELDS} is_plain is_nonblocking has_unread buffer sent taken")
+FIELDS = """cookie name peers_name peers_cookie peers_netns dialled_at port far_port peers_port peers_far_port
+    has_dialled is_plain is_nonblocking has_unread buffer sent taken"""
+Ticket = collections.namedtuple("Ticket", FIELDS)
 SO_COOKIE, SO_NETNS_COOKIE, CLONE_NEWNET, WITHDRAWN = 57, 71, 0x40000000, 2**64 - 1
 TRIES = 200
 libc = ctypes.CDLL(None)
@@ -144,11 +146,19 @@ def syn_cookies():
 def deferred():
     client, server = two()
     listener = server.listen(("10.0.1.2", 80))
-    listener.setsockopt(socket.SOL_TCP, socket.TCP_DEFER_ACCEPT, 5)
-    dialler = client.socket()
-    dialler.connect(("10.0.1.2", 80))
-    dialler.send(b"first")
-    expect_pairs([(dialler, listener.accept()[0])])
+    listener.setsockopt(socket.SOL_TCP, socket.TCP_DEFER_ACCEPT, 600)
+
+    def accept_after(seconds):
+        dialler, began = client.socket(), time.monotonic()
+        dialler.connect(("10.0.1.2", 80))
+        time.sleep(seconds)
+        dialler.send(b"first")
+        return dialler, listener.accept()[0], time.monotonic() - began
+
+    assert [ask(end).peers_cookie for end in accept_after(1.1)[:2] * 2] == [0] * 4, "it came too late to be sure"
+    while (soon := accept_after(0))[2] > 0.9:
+        pass
+    expect_pairs([soon[:2]])
 
 
 def a_pair():
@@ -211,6 +221,11 @@ def other_questions():
     question = dialler.fileno(), socket.SOL_SOCKET, socket.SO_TYPE
     assert libc.getsockopt(*question, value, ctypes.byref(length)) == 0
     assert length.value == 4 and value.raw[0] == socket.SOCK_STREAM
+    os.setgroups(range(100))
+    (one, _), peers_groups = socket.socketpair(), 59
+    length.value = 200
+    assert libc.getsockopt(one.fileno(), socket.SOL_SOCKET, peers_groups, value, ctypes.byref(length)) == -1
+    assert length.value == 400, "ERANGE comes with the length that is needed"
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "agent/broker/meetings.hpp"
 
+#include "base/log.hpp"
+
 namespace nearwire::agent {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr std::chrono::seconds kPatience{10};
 }  // namespace
 
 void Meetings::hear(Party& party, const wire::Meet& message) {
-  if (party.name == 0 || (message.name == party.name && message.may_be_itself == 0))
+  if (party.name == 0 || has_helpers(party.vm, party.vm) ||
+      (message.name == party.name && message.may_be_itself == 0))
     return party.tell(wire::Decline{.name = message.name});
   if (message.name == party.name) return introduce(party, party, message.netns == party.vm.netns_cookie);
   if (Party* const partner = channels_.partner_named(party, message.name))
@@ -32,9 +35,21 @@ void Meetings::hear(Party& party, const wire::Meet& message) {
   if (by_age_.size() == 1) expire_later();
 }
 
+bool Meetings::has_helpers(const Vm& one, const Vm& other) const {
+  return host_has_helpers_ || one.has_helpers || other.has_helpers;
+}
+
+void Meetings::note_helpers(Vm* vm) {
+  if (std::exchange(vm != nullptr ? vm->has_helpers : host_has_helpers_, true)) return;
+  log::info("conntrack_helpers_found", {{"vm", vm != nullptr ? vm->spec.name : ""}});
+  channels_.seal_if(
+      [this](const HeldChannel& each) { return each.is_claimed() && has_helpers(each.vm(0), each.vm(1)); });
+}
+
 void Meetings::introduce(Party& one, Party& other, bool are_in_own_vms) {
   const bool is_allowed = are_in_own_vms && one.vm.spec.tenant == other.vm.spec.tenant && !policy_.drained &&
-                          !one.vm.is_among(policy_.vms) && !other.vm.is_among(policy_.vms);
+                          !one.vm.is_among(policy_.vms) && !other.vm.is_among(policy_.vms) &&
+                          !has_helpers(one.vm, other.vm);
   if (is_allowed && channels_.provide(one, other)) return;
   one.tell(wire::Decline{.name = other.name});
   other.tell(wire::Decline{.name = one.name});

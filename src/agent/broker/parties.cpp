@@ -39,10 +39,16 @@ void Parties::hear(const to_broker::Ended& message, Party& party) {
   local_(to_local::HangUp{message.session});
 }
 
-// Recovery sends it before anything can end its sessions.
+// Recovery sends it before anything can end its sessions. A guest can call a channel with itself what it
+// likes, and must not pass for another process by that. So all its channels must give it one name.
 void Parties::hear(to_broker::Found message) {
-  channels_.adopt(message.name, std::move(message.file),
-                  {parties_.at(message.sessions[0]).get(), parties_.at(message.sessions[1]).get()});
+  const std::array sides{parties_.at(message.sessions[0]).get(), parties_.at(message.sessions[1]).get()};
+  const std::array known{sides[0]->name, sides[1]->name};
+  channels_.adopt(message.name, std::move(message.file), sides);
+  for (const int side : {0, 1}) {
+    if (known[side] == 0 || std::exchange(sides[side]->name, known[side]) == known[side]) continue;
+    channels_.seal_if([&](const HeldChannel& each) { return each.id() == message.name.id; });
+  }
 }
 
 void Parties::end(Party& party) {
@@ -61,7 +67,7 @@ void Parties::dismiss(Vm& vm) {
 
 void Parties::enforce(Policy policy) {
   policy_ = std::move(policy);
-  local_(to_local::KeepPorts{policy_.ports});
+  local_(to_local::KeepPorts{policy_.ports, policy_.first_exchange});
   seal_forbidden();
   pairing_.retry_all();
 }

@@ -11,7 +11,8 @@ namespace nearwire::agent {
 struct Policy {
   bool drained = false;  // everything
   std::set<std::string> vms;
-  std::set<uint16_t> ports;  // of either end
+  std::set<uint16_t> ports;     // of either end
+  bool first_exchange = false;  // of each connection. It is only ever a setting, so it is not stored
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Policy, drained, vms, ports)
 

@@ -83,6 +83,7 @@ struct Vm {
   std::set<Ticket> unexamined;  // offers, of which one batch at a time is with the local part
   std::optional<Clock::time_point> examined_since;
   Clock::time_point network_changed;
+  bool has_helpers = false;  // see Meetings::note_helpers
   BlockedSockets blocked;
 
   // Memory for new channels and for growth is counted apart, so that a VM whose channels have grown can still

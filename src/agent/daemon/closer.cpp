@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
@@ -14,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "sockets/protocol_name.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -42,10 +42,7 @@ std::vector<unsigned> find_taps() {
   for (std::filesystem::directory_iterator file("/proc/self/fd", error), end; file != end;
        file.increment(error)) {
     const int number = std::stoi(file->path().filename());
-    int domain = 0;
-    socklen_t size = sizeof domain;
-    if (getsockopt(number, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_PACKET)
-      taps.push_back(number);
+    if (sockets::protocol_name(number) == "PACKET") taps.push_back(number);
   }
   return taps;
 }

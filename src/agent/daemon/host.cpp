@@ -169,6 +169,7 @@ void Host::apply_adjustments() {
   Policy policy = records_.adjustments.policy;
   policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
   policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
+  policy.first_exchange = settings_.tcp_first_exchange;
   save_own_records();
   broker_.parties.enforce(std::move(policy));
   broker_.parties.channels().set_budget(budget());

@@ -172,6 +172,7 @@ const Key& key_named(const std::string& name) {
       {"restart_seconds", {false, assign_restart_seconds}},
       {"tcp.vms", list(&Settings::tcp_vms, vm_name)},
       {"tcp.ports", {true, assign_ports}},
+      {"tcp.first_exchange", single(&Settings::tcp_first_exchange, truth)},
       {"discovery.enabled", single(&Settings::discovery_enabled, truth)},
       {"discovery.folder", single(&Settings::discovery_folder, absolute_path)},
       {"discovery.tenant", single(&Settings::discovery_tenant, text)},

@@ -23,6 +23,7 @@ struct Settings {
   uint32_t restart_seconds = 60;
   std::vector<std::string> tcp_vms;
   std::vector<uint16_t> tcp_ports;
+  bool tcp_first_exchange = false;
   bool discovery_enabled = false;
   std::string discovery_folder = "/run/netns";
   std::string discovery_tenant;
@@ -36,10 +37,11 @@ struct Settings {
   std::string fleet_partition_ms = "1400";  // or "patient" or "never"
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, cgroup, probe_seconds, homes,
-                                                restart_seconds, tcp_vms, tcp_ports, discovery_enabled,
-                                                discovery_folder, discovery_tenant, containers_by_default,
-                                                metrics_listen, log_level, fleet_listen, fleet_peers,
-                                                fleet_key_file, fleet_second_key_file, fleet_partition_ms)
+                                                restart_seconds, tcp_vms, tcp_ports, tcp_first_exchange,
+                                                discovery_enabled, discovery_folder, discovery_tenant,
+                                                containers_by_default, metrics_listen, log_level,
+                                                fleet_listen, fleet_peers, fleet_key_file,
+                                                fleet_second_key_file, fleet_partition_ms)
 
 // In the state folder, for `settings_on_disk`.
 inline constexpr char kInvocationFileName[] = "invocation.json";

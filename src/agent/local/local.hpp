@@ -69,6 +69,7 @@ class Local : Session::Handler {
   Session& begin_session(Site& site, Session::Greeting greeting);
   void greet(Site& site, Session::Greeting greeting);
   void name_group(Session& session);
+  void ask_to_meet(Session& session, const wire::Meet& wish);
   void close(Session& session);
 
   // recovery.cpp: what earlier agents have left.
@@ -97,6 +98,7 @@ class Local : Session::Handler {
   std::unordered_multimap<uint64_t, std::shared_ptr<Pager>> sealing_;  // by channel, until EndSeal
   std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(),
                                 sockets::Conntrack::kHelpersPorts.end()};
+  bool keeps_first_exchange_ = false;
   uint64_t numbers_ = 0;  // of sessions
 };
 

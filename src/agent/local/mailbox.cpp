@@ -1,11 +1,11 @@
 #include "agent/local/mailbox.hpp"
 
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 
-#include "agent/processes/process.hpp"
+#include "sockets/protocol_name.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -24,8 +24,12 @@ uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t>
 }  // namespace
 
 bool is_bell(int descriptor) {
-  return socket_option<int>(descriptor, SO_DOMAIN) == AF_UNIX &&
-         socket_option<int>(descriptor, SO_TYPE) == SOCK_DGRAM;
+  return sockets::protocol_name(descriptor) == "UNIX";
+}
+
+void note_network_change(wire::Mailbox& mailbox) {
+  mailbox.network_changed_at.store(std::chrono::steady_clock::now().time_since_epoch() /
+                                   std::chrono::nanoseconds(1));
 }
 
 std::optional<double> count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {

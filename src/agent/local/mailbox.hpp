@@ -11,6 +11,8 @@ namespace nearwire::agent {
 
 bool is_bell(int descriptor);
 
+void note_network_change(wire::Mailbox& mailbox);
+
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
 // Returns the share of those bytes that rings carried, if there were any.
 std::optional<double> count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);

@@ -3,19 +3,22 @@
 #include <atomic>
 
 #include "agent/common/scheduling.hpp"
+#include "agent/local/session.hpp"
 #include "base/log.hpp"
+#include "sockets/helper_rules.hpp"
 #include "sockets/legacy_rules.hpp"
 
 namespace nearwire::agent {
 
-// Of one namespace's legacy rules with what they were at the last look.
+// Of one namespace's rules with what they were at the last look.
 struct NetworkWatch::Comparison {
+  static constexpr int kRestForEach = 50;
+
   explicit Comparison(std::shared_ptr<const base::Descriptor> own) : netns(std::move(own)) {}
 
-  // Rules that cannot be read count as changed. So do those whose reading would take over 2% of a core, until
-  // it is time to read them again.
+  // Legacy rules that cannot be read count as changed. So do those whose reading would take over 2% of a
+  // core, until it is time to read them again.
   bool has_changed() try {
-    constexpr int kRestForEach = 50;
     if (Clock::now() < next_reading) return true;
     const auto before = cpu_time();
     const size_t latest = rules.digest();
@@ -26,11 +29,25 @@ struct NetworkWatch::Comparison {
     return true;
   }
 
+  bool finds_helpers() try {
+    if (Clock::now() < next_search || !needs_search.exchange(false)) return false;
+    const auto before = cpu_time();
+    const bool is_found = sockets::has_helper_rules(netns->get());
+    next_search = Clock::now() + (cpu_time() - before) * kRestForEach;
+    return is_found;
+  } catch (const std::system_error& error) {
+    log::debug("firewall_not_read", {{"error", error.what()}});
+    needs_search = true;
+    return false;
+  }
+
   std::shared_ptr<const base::Descriptor> netns;
   std::optional<Claim> descriptors;
   sockets::LegacyRules rules{netns->get()};
   size_t digest = 0;
   Clock::time_point next_reading;
+  Clock::time_point next_search;
+  std::atomic<bool> needs_search = true;
   std::atomic<bool> is_under_way = false;
 };
 
@@ -62,11 +79,28 @@ void NetworkWatch::look_soon() {
   });
 }
 
-template <typename Message>
-void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, Message if_changed) {
-  if (comparison->is_under_way.exchange(true)) return;
-  comparing_.add([this, comparison, if_changed, loop = timer_.get_executor()] {
-    if (comparison->has_changed()) asio::post(loop, [this, if_changed] { broker_(if_changed); });
+// The broker has the connections probed that have slots by now. Diallers that come later ask for that.
+void NetworkWatch::tell_of(to_broker::Message change) {
+  for (const auto& [vm, site] : sites_) {
+    for (const auto& session : site->sessions) note_network_change(session->mailbox());
+  }
+  broker_(std::move(change));
+}
+
+template <typename Changed, typename Found>
+void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, bool has_news, bool has_legacy,
+                           Changed if_changed, Found if_helped) {
+  if (has_news) {
+    tell_of(if_changed);
+    comparison->needs_search = true;
+  }
+  if ((!has_legacy && !comparison->needs_search) || comparison->is_under_way.exchange(true)) return;
+  comparing_.add([=, this, loop = timer_.get_executor()] {
+    if (has_legacy && comparison->has_changed()) {
+      asio::post(loop, [this, if_changed] { tell_of(if_changed); });
+      comparison->needs_search = true;
+    }
+    if (comparison->finds_helpers()) asio::post(loop, [this, if_helped] { broker_(if_helped); });
     comparison->is_under_way = false;
   });
 }
@@ -74,25 +108,25 @@ void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, Messag
 void NetworkWatch::look() {
   look_soon();
   const sockets::NetworkEvents::News news = events_.take();
-  if (news.is_partial || news.namespaces.contains(events_.own_id()))
-    broker_(to_broker::HostsNetworkChanged{});
   const bool has_legacy = sockets::LegacyRules::may_exist();
-  if (has_legacy) compare(of_host_, to_broker::HostsNetworkChanged{});
+  compare(of_host_, news.is_partial || news.namespaces.contains(events_.own_id()), has_legacy,
+          to_broker::HostsNetworkChanged{}, to_broker::HostsHelpersFound{});
   for (const auto& [vm, id] : ids_) {
     const Site& site = *sites_.at(vm);
     if (site.sessions.empty()) {
       stop_comparing(vm);
       continue;
     }
-    if (news.namespaces.contains(id)) broker_(to_broker::NetworkChanged{vm});
-    if (!has_legacy) continue;
     std::shared_ptr<Comparison>& comparison = of_vms_[vm];
     if (!comparison) {
       comparison = std::make_shared<Comparison>(
           std::shared_ptr<const base::Descriptor>(site.netns, &site.netns->descriptor));
-      comparison->descriptors.emplace(site.descriptors, sockets::LegacyRules::kDescriptors);
     }
-    compare(comparison, to_broker::NetworkChanged{vm});
+    if (has_legacy && !comparison->descriptors)
+      comparison->descriptors.emplace(site.descriptors, sockets::LegacyRules::kDescriptors);
+    if (news.is_partial) comparison->needs_search = true;
+    compare(comparison, news.namespaces.contains(id), has_legacy, to_broker::NetworkChanged{vm},
+            to_broker::HelpersFound{vm});
   }
 }
 

@@ -1,5 +1,5 @@
 // Tells the broker when the network of the host or of a VM has changed. A connection on rings sends no packet
-// that would meet the change, so the broker then has it probed.
+// that would meet the change, so the broker then has it probed. It also tells of rules for conntrack helpers.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -21,6 +21,7 @@ class NetworkWatch {
   void remove(VmId vm);
   // Changes from before the watch began are not told.
   void set_watching(bool is_wanted);
+  [[nodiscard]] const std::shared_ptr<const base::Descriptor>& hosts_netns() const { return hosts_netns_; }
 
  private:
   struct Comparison;
@@ -28,8 +29,10 @@ class NetworkWatch {
   void stop_comparing(VmId vm);
   void look_soon();
   void look();
-  template <typename Message>
-  void compare(const std::shared_ptr<Comparison>& comparison, Message if_changed);
+  void tell_of(to_broker::Message change);
+  template <typename Changed, typename Found>
+  void compare(const std::shared_ptr<Comparison>& comparison, bool has_news, bool has_legacy,
+               Changed if_changed, Found if_helped);
 
   const Sites& sites_;
   const to_broker::Line& broker_;

@@ -70,6 +70,7 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   }
 
   uint64_t name = 0;                    // of its process, once that has asked to meet another
+  std::vector<wire::Meet> wishes;       // that wait for the name
   bool is_group_named = false;          // to the broker
   std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
 

@@ -1,8 +1,11 @@
+#include <fcntl.h>
+
 #include "agent/local/loans.hpp"
 #include "agent/local/local.hpp"
 #include "agent/local/recalls.hpp"
 #include "base/log.hpp"
 #include "protocol/channel/waking.hpp"
+#include "sockets/helper_rules.hpp"
 #include "sockets/tickets.hpp"
 
 namespace nearwire::agent {
@@ -49,6 +52,8 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().seconds_to_leave.store(0);
   session->mailbox().mapless_at.store(0);  // it may be of another machine
   session->mailbox().tcp_ports.assign(tcp_ports_);
+  session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
+  note_network_change(session->mailbox());  // likewise
   site.sessions.insert(session);
   sessions_.emplace(session->id(), session.get());
   site.idle_guests.remove(pid);
@@ -84,13 +89,45 @@ void Local::name_group(Session& session) {
   broker_(to_broker::InGroup{session.id(), MemoryGroup::of(session.process().read("cgroup"))});
 }
 
+// Reading a ticket takes its socket's lock, which the guest can hold. The rules may be newer than the watch's
+// last look at them. If either cannot be read, the broker hears no name and declines.
+void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
+  name_group(session);
+  if (session.name != 0) return broker_(to_broker::AskedToMeet{session.id(), session.name, wish});
+  if (session.wishes.size() < wire::kMostChannels) session.wishes.push_back(wish);
+  if (session.wishes.size() > 1) return;
+  struct Findings {
+    uint64_t name;
+    bool has_helpers, host_has_helpers;
+  };
+  auto job = [bell = base::Descriptor(fcntl(session.pager()->bell(), F_DUPFD_CLOEXEC, 0)),
+              own = session.site().netns, hosts = networks_.hosts_netns()] {
+    try {
+      return Findings{sockets::look_at_ticket(bell.get()).name,
+                      sockets::has_helper_rules(own->descriptor.get()),
+                      sockets::has_helper_rules(hosts->get())};
+    } catch (const std::system_error& error) {
+      log::debug("firewall_not_read", {{"error", error.what()}});
+      return Findings{};
+    }
+  };
+  session.site().namings.add(std::move(job), [this, id = session.id()](std::future<Findings> result) {
+    if (!sessions_.contains(id)) return;
+    Session& asker = *sessions_.at(id);
+    const Findings found = result.get();
+    if (found.has_helpers) broker_(to_broker::HelpersFound{asker.site().id});
+    if (found.host_has_helpers) broker_(to_broker::HostsHelpersFound{});
+    asker.name = found.name;
+    for (const wire::Meet& each : std::exchange(asker.wishes, {}))
+      broker_(to_broker::AskedToMeet{id, found.name, each});
+  });
+}
+
 void Local::said(Session& session, const Request& request) {
   const auto pass_on = [&]<typename Message>(const Message& message) {
     if constexpr (std::is_same_v<Message, wire::Offer>) name_group(session);
     if constexpr (std::is_same_v<Message, wire::Meet>) {
-      name_group(session);
-      if (session.name == 0) session.name = sockets::look_at_ticket(session.pager()->bell()).name;
-      broker_(to_broker::AskedToMeet{session.id(), session.name, message});
+      ask_to_meet(session, message);
     } else if constexpr (std::is_constructible_v<decltype(to_broker::AskedRecall::message), Message>) {
       broker_(to_broker::AskedRecall{session.site().id, message});
     } else if constexpr (std::is_constructible_v<decltype(to_broker::Said::message), Message>) {
@@ -179,6 +216,9 @@ void Local::act(to_local::Arrival& message) {
 
 void Local::act(to_local::KeepPorts& message) {
   message.ports.insert(sockets::Conntrack::kHelpersPorts.begin(), sockets::Conntrack::kHelpersPorts.end());
+  keeps_first_exchange_ = message.first_exchange;
+  for (const auto& [id, session] : sessions_)
+    session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
   if (std::exchange(tcp_ports_, message.ports) == message.ports) return;
   for (const auto& [id, session] : sessions_) session->mailbox().tcp_ports.assign(tcp_ports_);
   broker_(to_broker::PortsKept{});

@@ -19,7 +19,8 @@ Site::Site(Rota& rota, to_local::AddVm vm)
       offers(std::move(vm.offers)),
       turns(std::make_shared<Turns>(rota)),
       errands(rota.loop(), kMostErrandThreads),
-      closings(rota.loop()) {
+      closings(rota.loop()),
+      namings(rota.loop()) {
   backstop::open_account(netns->cookie);
 }
 

@@ -30,6 +30,7 @@ struct Site {
   std::shared_ptr<Turns> turns;
   Errands errands;   // calls that take its sockets' locks, or look into its processes
   Errands closings;  // apart, since a departure waits for the others, and a socket can linger for hours
+  Errands namings;   // see Local::ask_to_meet
 
   std::shared_ptr<Door> door;
   std::set<std::shared_ptr<Session>> sessions;

@@ -87,6 +87,7 @@ struct Arrival {
 // The ports that the operator keeps on TCP. Answered by PortsKept, once every mailbox has them.
 struct KeepPorts {
   std::set<uint16_t> ports;
+  bool first_exchange;  // of every connection
 };
 
 // About offers. Answered by Examined.
@@ -193,6 +194,11 @@ struct NetworkChanged {
 };
 struct HostsNetworkChanged {};
 struct PortsKept {};
+// Its rules may give a connection a conntrack helper (sockets/helper_rules.hpp).
+struct HelpersFound {
+  VmId vm;
+};
+struct HostsHelpersFound {};
 
 // What the kernel says of one offer.
 struct Finding {
@@ -268,7 +274,7 @@ struct Unanswered {
 
 using Message = std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged,
                              Examined, Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended,
-                             Unanswered, AskedToMeet, PortsKept>;
+                             Unanswered, AskedToMeet, PortsKept, HelpersFound, HostsHelpersFound>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

@@ -26,6 +26,12 @@ bool is_beyond_claims(const Socket& socket, const Ticket& ticket) {
          has_port_for_tcp(ticket);
 }
 
+bool is_in_first_exchange(const Ticket& ticket) {
+  constexpr uint32_t kLongest = 64 << 10;
+  return mailbox->keeps_first_exchange.load() != 0 && (ticket.sent == 0 || ticket.taken == 0) &&
+         ticket.sent + ticket.taken < kLongest;
+}
+
 void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
   end.cookie = cookie;
   end.ports[0] = ports[0];
@@ -61,8 +67,12 @@ class Taking {
     const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping)
                           : mark()                 ? claim_in(mapping, ticket_)
                                                    : kNoSlot;
-    if (slot != kNoSlot) enter_slot(socket_, mapping, slot, &ticket_);
-    return slot != kNoSlot;
+    if (slot == kNoSlot) return false;
+    enter_slot(socket_, mapping, slot, &ticket_);
+    // A later change is told to the mailbox before the agent looks for the connections to probe.
+    if (ticket_.has_dialled != 0 && ticket_.dialled_at <= mailbox->network_changed_at.load())
+      ask_for_probe_if_quiet(socket_, 0);
+    return true;
   }
 
   [[nodiscard]] bool is_refused() const { return has_tried_mark_ && !is_marked_; }
@@ -110,7 +120,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
   const Ticket ticket = ask_for_ticket(socket.descriptor, wire::Question::kSign);
   if (is_beyond_claims(socket, ticket)) return Claim::kNeedsAgent;
   const bool is_new_peer = std::exchange(socket.offering.peer, ticket.peers_name) != ticket.peers_name;
-  if (ticket.peers_name == 0) return Claim::kLater;
+  if (ticket.peers_name == 0 || is_in_first_exchange(ticket)) return Claim::kLater;
   if (ticket.is_plain == 0 && (needs_kernel(socket.descriptor) || is_rerouted(socket)))
     return Claim::kNeedsAgent;
   if (socket.flow.rerouting.was_seen.load()) return Claim::kNeedsAgent;

@@ -239,16 +239,6 @@ bool is_within_vm(int descriptor) {
                             [](uint8_t one, uint8_t other) { return one == other; });
 }
 
-void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
-  constexpr uint32_t kLongestJiffy = 10;  // no migration is over so soon
-  const uint32_t quiet_ms = std::max(settled_ms, 2 * kLongestJiffy) - kLongestJiffy;
-  tcp_info info{};
-  if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv) >= quiet_ms &&
-      !is_within_vm(socket.descriptor))
-    send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
-}
-
 bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.flow.reading_lead.note_restore(message.restore);
@@ -436,6 +426,16 @@ void note_arrivals(const Arrivals& arrivals) {
     advance(socket, Event::kOfferEnds);
     seek_afresh(socket);
   }
+}
+
+void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
+  constexpr uint32_t kLongestJiffy = 10;  // no migration is over so soon
+  const uint32_t quiet_ms = std::max(settled_ms, 2 * kLongestJiffy) - kLongestJiffy;
+  tcp_info info{};
+  if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+      std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv) >= quiet_ms &&
+      !is_within_vm(socket.descriptor))
+    send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
 void judge_offer(Socket& socket) {

@@ -50,6 +50,9 @@ void accept_refusal(const wire::Refuse& message);
 void void_offers();
 // Connections whose peers were on other hosts seek a slot again.
 void note_arrivals(const Arrivals& arrivals);
+// For a dialler that has just taken a slot. Packets of the last `settled_ms` show that the network carries
+// it.
+void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms);
 // As the socket closes. Tells its listener whether it had a second request.
 void judge_offer(Socket& socket);
 // Just before the socket leaves its slot.
