@@ -23,6 +23,7 @@
 #include "doctor/reconnecting.hpp"
 #include "doctor/rerouting.hpp"
 #include "doctor/restarts.hpp"
+#include "sockets/tickets.hpp"
 
 namespace nearwire::doctor {
 namespace {
@@ -125,12 +126,16 @@ std::string check_bpf(const std::vector<std::filesystem::path>& folders) {
 }
 
 std::string check_tickets(const std::vector<std::filesystem::path>& folders) {
+  std::string cgroup = sockets::kRootCgroup;
   for (const auto& folder : folders) {
+    if (!control::has_running_agent(folder)) continue;  // check_agents reports that
     const nlohmann::json status = control::Client::if_running(folder).status();
+    if (const std::string own = status.value("cgroup", ""); !own.empty()) cgroup = own;
     if (const std::string refusal = status.value("tickets_refusal", ""); !refusal.empty())
       base::fail("the agent of {} has no tickets: {}", status.value("host", ""), refusal);
   }
-  return "every agent that has a cgroup is attached to it";
+  if (!sockets::has_ticket_programs(cgroup)) base::fail("{} has no programs for tickets", cgroup);
+  return fmt::format("attached to {}", cgroup);
 }
 
 std::string check_backstop() {
@@ -229,8 +234,8 @@ std::vector<Check> checks_of_host(const std::string& config_file,
       {"agent", kWarning, true, [=] { return check_agents(folders); },
        "Run systemctl start nearwire. Until then all connections use TCP."},
       {"tickets", kWarning, true, [=] { return check_tickets(folders); },
-       "Set cgroup to a cgroup2 folder, on a kernel with CONFIG_CGROUP_BPF and CONFIG_DEBUG_INFO_BTF. Until "
-       "then the agent pairs each connection itself."},
+       "Run nearwire tickets attach, or set cgroup to a cgroup2 folder. They need CONFIG_CGROUP_BPF and "
+       "CONFIG_DEBUG_INFO_BTF. Until then the agent pairs each connection itself, which is slower."},
       {"fleet", kFailed, true, [=] { return check_fleet(folders); },
        "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
       {"silences", kWarning, true, [=] { return check_silences(folders); },

@@ -275,7 +275,10 @@ def test_a_pool_grows_to_hold_a_burst_of_small_writes(lab):
     assert 0.75 * MIB <= host0(lab)["granted_bytes"] < 5 * MIB
 
 
-def test_a_channel_that_is_sealed_before_its_grant_is_read_does_not_stay_mapped(lab):
+def test_a_channel_that_is_sealed_before_its_grant_is_read_does_not_stay_mapped(make_lab):
+    # The sender offers without waiting for the receiver. It could not ask to meet one that has no name yet.
+    lab = make_lab(2, 2, up_args=["--set", "cgroup="])
+
     def cue(process, word):
         print(word, file=process.stdin, flush=True)
         process.wait_for_output(word)

@@ -168,7 +168,8 @@ for round in range(1 << 30):
 """
 
 
-def test_connections_to_another_host_are_not_offered_until_their_peer_arrives(lab):
+def test_connections_to_another_host_are_not_offered_until_their_peer_arrives(make_lab):
+    lab = make_lab(2, 2, up_args=["--set", "cgroup="])  # no ticket names a peer in another kernel
     lab.start("vm2", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
     client = lab.start("vm0", PYTHON, "-c", MANY_CONNECTIONS, lab.addr("vm2"), PORT, stdin=subprocess.PIPE)
     # One goes first. Together, all could be offered before a slow agent has refused any.

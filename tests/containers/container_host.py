@@ -67,6 +67,11 @@ class ContainerHost:
                 if (mount / limit).exists():
                     (own / limit).write_text((mount / limit).read_text())
 
+    def cgroup2(self):
+        """The folder for tickets, so that no test attaches to the machine's own cgroup."""
+        [mount] = [each for each in cgroup_mounts() if (each / "cgroup.controllers").exists()]
+        return f"{mount}{self.cgroup}"
+
     def _remove_cgroups(self):
         try:
             for mount in cgroup_mounts():
@@ -101,7 +106,8 @@ class ContainerHost:
         self.run("install", "-D", "-m", "644", "/dev/fd/0", path, input=text)
 
     def start_agent(self):
-        agent = self.start(NEARWIRE, "agent")
+        self.make_cgroup()
+        agent = self.start(NEARWIRE, "agent", f"--set=cgroup={self.cgroup2()}")
         agent.wait_for_output("agent_ready", PATIENCE)
         return agent
 

@@ -51,6 +51,7 @@ def cluster(host):
 def deploy(cluster, verb, *settings):
     values = ["image.repository=localhost/nearwire", "image.tag=test", *settings]
     values.append(f"node.restartContainerd={cluster.RESTART_CONTAINERD}")
+    values.append(f"settings.cgroup={cluster.host.cgroup2()}")
     cluster.helm(verb, "nearwire", KUBERNETES / "chart", *[f"--set={value}" for value in values])
     cluster.kubectl("rollout", "status", "daemonset/nearwire", "--timeout=100s")
 
@@ -174,6 +175,7 @@ def test_the_charts_agents_are_patient_unless_told_otherwise():
         return dict(word.split("=", 2)[1:] for word in words if word.startswith("--set="))  # The last counts.
 
     assert settings()["fleet.partition_ms"] == "patient"
+    assert settings()["cgroup"] == "/sys/fs/cgroup"
     assert settings()["fleet.listen"].endswith(":9742")
     assert settings("settings.fleet.partition_ms=1400")["fleet.partition_ms"] == "1400"
 

@@ -168,9 +168,9 @@ def test_a_setting_keeps_each_first_exchange_on_tcp(make_lab):
 
 HELPERS = {
     "nftables": """nft 'table inet helped { ct helper commands { type "ftp" protocol tcp; }
-        chain leaving { type filter hook output priority 0; ct state new ct helper set "commands"; }; }'""",
-    "iptables": "iptables-nft -t raw -A OUTPUT -p tcp -j CT --helper ftp",
-    "legacy": "iptables-legacy -t raw -A OUTPUT -p tcp -j CT --helper ftp",
+        chain leaving { type filter hook output priority 0; tcp flags syn ct helper set "commands"; }; }'""",
+    "iptables": "iptables-nft -t raw -A OUTPUT -p tcp --syn -j CT --helper ftp",
+    "legacy": "iptables-legacy -t raw -A OUTPUT -p tcp --syn -j CT --helper ftp",
 }
 
 

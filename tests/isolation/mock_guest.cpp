@@ -40,7 +40,14 @@ base::Descriptor dial(const sockets::Endpoint& server) {
   return connection;
 }
 
+wire::Ticket ask_for_ticket(int socket, wire::Question question) {
+  return wire::ask_for_ticket(question, [socket](void* value, socklen_t* size) {
+    getsockopt(socket, SOL_SOCKET, SO_COOKIE, value, size);
+  });
+}
+
 wire::Offer offer_of(int socket) {
+  ask_for_ticket(socket, wire::Question::kWithdraw);
   wire::Offer offer{};
   socklen_t size = sizeof offer.cookie;
   check(getsockopt(socket, SOL_SOCKET, SO_COOKIE, &offer.cookie, &size), "cannot read a cookie");
@@ -59,6 +66,7 @@ MockGuest::MockGuest()
   mailbox = agent::map_file<wire::Mailbox>(file.get());
   mailbox->wire_version = wire::kVersion;
   mailbox->bell_descriptor.store(bell_.get());
+  ask_for_ticket(bell_.get(), wire::Question::kSign);
   const wire::Hello hello{.wire_version = wire::kVersion, .layout_version = channel::kLayoutVersion};
   base::send_message(session_.get(), std::as_bytes(std::span(&hello, 1)),
                      std::array{file.get(), bell_.get()});

@@ -11,6 +11,7 @@
 #include "protocol/channel/layout.hpp"
 #include "protocol/wire/mailbox.hpp"
 #include "protocol/wire/messages.hpp"
+#include "protocol/wire/ticket.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::isolation {
@@ -19,7 +20,9 @@ namespace nearwire::isolation {
 base::Descriptor dial_agent();
 base::Descriptor dial(const sockets::Endpoint& server);
 
-// An honest offer of a connected socket.
+wire::Ticket ask_for_ticket(int socket, wire::Question question);
+
+// An honest offer of a connected socket. It tells the other end to offer too.
 wire::Offer offer_of(int socket);
 
 struct Granted {

@@ -2,7 +2,8 @@
 // VM's agent and to the server that it is given.
 //
 //   rogue offer SERVER [LOCAL REMOTE COOKIE]   offers its own connection, or one so described; prints the
-//   outcome rogue scribble|flood|hoard SERVER          prints its counts as it goes, until it is killed
+//   outcome
+//   rogue scribble|claim|flood|hoard SERVER    prints its counts as it goes, until it is killed
 #include <fmt/format.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
@@ -15,7 +16,7 @@
 
 #include "base/passing.hpp"
 #include "mock_guest.hpp"
-#include "protocol/channel/host.hpp"
+#include "protocol/channel/claim.hpp"
 #include "protocol/channel/waking.hpp"
 
 namespace {
@@ -73,7 +74,10 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
   channel::Channel& memory = *granted.memory;
   const uint32_t peer = 1 - granted.grant.side;
   channel::Ring& ring = memory.slots[0].ring[peer];
-  switch (draw() % 8) {
+  switch (draw() % 9) {
+    case 6:
+      spoil(memory.cell(draw() % 2));
+      break;
     case 0:
       spoil(memory.header);
       break;
@@ -108,6 +112,19 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
   syscall(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
+void scribble_on(MockGuest& guest, uint64_t cookie, int number) {
+  Granted& granted = guest.channels.at(0);
+  granted.memory->end(0, granted.grant.side).hold.store(channel::Hold::kAttached);
+  std::this_thread::sleep_for(10ms);
+  for (int count = 0; count < 300; ++count) {
+    scribble_once(granted, *guest.mailbox);
+    // The agent then acts on whatever the slot says.
+    if (number % 2 == 0 && count >= 200) guest.send(wire::RecallSocket{.cookie = cookie});
+    if (count % 10 == 0) std::this_thread::sleep_for(100us);
+  }
+  say(fmt::format("scribbled on {}", number));
+}
+
 [[noreturn]] void scribble(const Endpoint& server) {
   for (int channels = 0;;) {
     MockGuest guest;
@@ -120,16 +137,30 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       answer = guest.await_answer(20ms);
     }
     if (answer != wire::Type::kAttach) continue;
-    Granted& granted = guest.channels.at(0);
-    granted.memory->end(0, granted.grant.side).hold.store(channel::Hold::kAttached);
-    std::this_thread::sleep_for(10ms);
-    for (int count = 0; count < 300; ++count) {
-      scribble_once(granted, *guest.mailbox);
-      // The agent then acts on whatever the slot says.
-      if (channels % 2 == 1 && count >= 200) guest.send(wire::RecallSocket{.cookie = cookie});
-      if (count % 10 == 0) std::this_thread::sleep_for(100us);
+    scribble_on(guest, cookie, ++channels);
+  }
+}
+
+// The same in a channel whose slots are claimed. Each round has a new session, and so a new channel.
+[[noreturn]] void scribble_on_claims(const Endpoint& server) {
+  for (int channels = 0;;) {
+    MockGuest guest;
+    const base::Descriptor connection = dial(server);
+    wire::Ticket ticket{};
+    const auto joins = [&](const Granted& granted) {
+      return channel::join_slot(*granted.memory, 0, granted.grant.side, ticket.peers_cookie);
+    };
+    bool has_joined = false;
+    for (int bytes = 0; bytes < 100 && !has_joined; ++bytes) {
+      ticket = ask_for_ticket(connection.get(), wire::Question::kSign);
+      if (guest.channels.empty() && ticket.peers_name != 0)
+        guest.send(wire::Meet{.may_be_itself = 0, .name = ticket.peers_name, .netns = ticket.peers_netns});
+      send(connection.get(), "x", 1, MSG_NOSIGNAL);
+      guest.await_answer(5ms);
+      has_joined = !guest.channels.empty() && joins(guest.channels[0]);
     }
-    say(fmt::format("scribbled on {}", ++channels));
+    if (!has_joined) continue;
+    scribble_on(guest, ticket.cookie, ++channels);
   }
 }
 
@@ -170,6 +201,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       wire::Offer message = offer_of(connections.emplace_back(dial(server)).get());
       message.lane = connections.size();
       guest.send(message);
+      send(connections.back().get(), "x", 1, MSG_NOSIGNAL);  // the server may have looked before the offer
       if (guest.await_answer(1s) == wire::Type::kRefuse)
         say(fmt::format("refused {} with {} held", ++refusals, guest.channels.size()));
     }
@@ -185,10 +217,11 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
 
 int main(int argc, char** argv) {
   const std::span arguments(argv, argc);
-  if (argc < 3) return say("usage: rogue offer|scribble|flood|hoard SERVER"), 2;
+  if (argc < 3) return say("usage: rogue offer|scribble|claim|flood|hoard SERVER"), 2;
   const std::string mode = arguments[1];
   const Endpoint server = Endpoint::parse(arguments[2]);
   if (mode == "scribble") scribble(server);
+  if (mode == "claim") scribble_on_claims(server);
   if (mode == "flood") flood(server);
   if (mode == "hoard") hoard(server);
   offer(server, arguments.subspan(3));

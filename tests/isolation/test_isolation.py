@@ -51,8 +51,12 @@ def tcp_sockets_of(process):
     return count
 
 
-class TestClaims:
+class TestOffers:
     """vm0 has offered its end of a connection from vm1. That end is plain, so the offer waits."""
+
+    @pytest.fixture
+    def lab(self, make_lab):
+        return make_lab(2, 4, up_args=["--budget", BUDGET, "--set", "cgroup="])
 
     @pytest.fixture(autouse=True)
     def waiting_offer(self, lab, folder):
@@ -128,6 +132,8 @@ def test_another_user_can_open_neither_a_channel_nor_the_control_socket(lab, fol
         ("scribble", "blocking", "scribbled on 50\n"),
         ("scribble", "poll", "scribbled on 50\n"),
         ("scribble", "edge", "scribbled on 50\n"),
+        ("claim", "blocking", "scribbled on 20\n"),
+        ("claim", "edge", "scribbled on 20\n"),
         ("flood", "epoll", "sent "),
         ("hoard", "epoll", "refused 20 "),
     ],

@@ -1,6 +1,9 @@
 """The README's example and a crash, with loose timeouts. test_debian_kernel.py runs this under emulation."""
 
-from harness import PYTHON
+import subprocess
+from pathlib import Path
+
+from harness import NEARWIRE, PYTHON
 
 WAITING_CLIENT = """
 import socket, sys
@@ -24,3 +27,20 @@ def test_redis_leaves_its_rings_returns_and_crashes(lab):
     lab.cli("lab", "crash", "vm0")
     client.wait(120)
     assert "ConnectionResetError" in client.output()
+
+
+def test_the_services_commands_give_the_whole_machine_tickets(make_lab):
+    def programs():
+        return subprocess.check_output(["bpftool", "cgroup", "show", "/sys/fs/cgroup"]).count(b"nearwire")
+
+    subprocess.run([NEARWIRE, "tickets", "attach"], check=True)
+    lab = make_lab(1, 2, up_args=["--set", "cgroup="])
+    lab.serve("vm0", 6379, "redis-server", "--protected-mode", "no", "--save", "")
+    client = lab.start("vm1", PYTHON, "-c", WAITING_CLIENT, lab.addr("vm0"))
+    lab.wait_for_ring_traffic(120)
+    maps = Path(f"/proc/{client.pid}/maps").read_text().splitlines()
+    assert programs() == 2 and all(":0:0 " not in line for line in maps if "nearwire-channel" in line), "claimed"
+    lab.cli("agent", "drain")
+    lab.cli("tickets", "detach")
+    assert programs() == 0
+    client.assert_running()

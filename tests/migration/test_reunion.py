@@ -1,4 +1,4 @@
-"""Connections come back to rings when their VMs meet again, without each having to be used first."""
+"""Connections come back to rings when their VMs meet again. An idle one does so at its next use."""
 
 from harness import PYTHON, wait_until
 
@@ -14,7 +14,7 @@ while True:
         connection.sendall(connection.recv(1))
 """
 
-# Uses every connection until a file appears, and from then on only the first.
+# Uses only the first connection while a file exists, and otherwise every one.
 CLIENT = f"""
 import os, socket, sys, time
 connections = [socket.create_connection((sys.argv[1], {PORT})) for _ in range({CONNECTIONS})]
@@ -25,14 +25,15 @@ def use(some):
     time.sleep(0.001)
 while not os.path.exists(sys.argv[2]):
     use(connections)
-use(connections)
 print("one left", flush=True)
-while True:
+while os.path.exists(sys.argv[2]):
     use(connections[:1])
+while True:
+    use(connections)
 """
 
 
-def test_one_busy_connection_brings_back_those_that_were_in_use(lab, folder):
+def test_connections_come_back_as_they_are_used(lab, folder):
     lab.serve("vm0", PORT, PYTHON, "-c", SERVER)
     client = lab.start("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), folder / "enough")
 
@@ -53,8 +54,10 @@ def test_one_busy_connection_brings_back_those_that_were_in_use(lab, folder):
     (folder / "enough").touch()
     client.wait_for_output("one left")
     part_and_meet()
+    assert lab.totals()["shm_connections"] == 1, "the idle ones cost nothing"
+    (folder / "enough").unlink()
     wait_for_rings(CONNECTIONS)
-    # They have carried nothing since, so they cost the agent no more.
+    carry(10 * CONNECTIONS)
     part_and_meet()
-    assert lab.totals()["shm_connections"] == 1
+    wait_for_rings(CONNECTIONS)
     client.assert_running()

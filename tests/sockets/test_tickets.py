@@ -56,3 +56,16 @@ def test_the_operator_is_told_of_a_cgroup_that_is_not_there(make_lab):
     lab = make_lab(1, 1, up_args=["--set", "cgroup=/nowhere"])
     assert "/nowhere" in json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["tickets_refusal"]
     assert "/nowhere" in lab.cli("doctor", check=False).stdout
+
+
+def test_the_commands_detach_and_attach(lab):
+    where = ["--cgroup", cgroup_of(lab)]
+    assert "drain" in lab.cli("tickets", "detach", *where, check=False).stderr
+    lab.cli("agent", "drain")
+    lab.cli("tickets", "detach", *where)
+    assert b"nearwire" not in subprocess.check_output(["bpftool", "cgroup", "show", cgroup_of(lab)])
+    assert "has no programs for tickets" in lab.cli("doctor", check=False).stdout
+    for _ in range(2):
+        lab.cli("tickets", "attach", *where)
+    assert programs_on(cgroup_of(lab)) == ["nearwire_greet1", "nearwire_reply1"]
+    lab.run("vm0", PYTHON, CASES, "direct", plain=True)

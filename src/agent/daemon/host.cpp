@@ -218,6 +218,7 @@ void Host::report_status(std::function<std::string(const json&)> form, Server::R
                  {"pid", getppid()},
                  {"worker_pid", getpid()},
                  {"restarts", restarts_},
+                 {"cgroup", settings_.cgroup},
                  {"tickets_refusal", tickets_refusal_},
                  {"home_cores", local_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},

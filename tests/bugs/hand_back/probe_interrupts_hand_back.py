@@ -62,6 +62,7 @@ def main():
     tracer.is_attached.wait()
     client.tell("time.sleep(.02)\nfor _ in range(2000): c.recv(1)\n0")
     server("for _ in range(2000): c.send(b'x'); time.sleep(.0005)\n0"), client.hear()
+    nw("lab", "exec", "--plain", "vm0", "--", "nft", "add table ip changed")
     if not tracer.has_probe.wait(5):
         raise NotSetUp("the agent sent no probe")
     server("c.send(b'unread')"), need_ring_bytes(client)

@@ -18,13 +18,13 @@ def main():
     connect(client, server, port=7000)
     time.sleep(0.1)
     nw("lab", "migrate", "vm0", "host1"), nw("lab", "migrate", "vm1", "host1")
-    for _ in range(50):  # The second connection's traffic brings both back.
+    for _ in range(50):  # The second connection's traffic gets the two a channel. The first may then take a slot.
         warm(client, server)
-        if PLAIN or nw("ss", "vm0").count(" shm ") == 2:
+        if PLAIN or nw("ss", "vm0").count(" shm ") >= 1:
             break
     else:
         raise NotSetUp("the connections are not on rings")
-    ask(client, server)
+    ask(client, server, by_ring=False)
     print("the answer was", came := client("answer(5)"))
     return came != ANSWER
 

@@ -124,7 +124,8 @@ class Host:
         return path
 
     def start_agent(self):
-        self.agent = Process(NEARWIRE, "agent").expect("agent_ready")
+        [mount] = [each for each in _cgroup_mounts() if (each / "cgroup.controllers").exists()]
+        self.agent = Process(NEARWIRE, "agent", f"--set=cgroup={mount}{self.cgroup}").expect("agent_ready")
         return self.agent
 
     def stop_agent(self):

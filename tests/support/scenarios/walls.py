@@ -37,9 +37,10 @@ def dial(client, server, vm):
     warm(client, server)
 
 
-def ask(client, server):
+def ask(client, server, by_ring=True):
     """The client's `answer` then waits for the answer's size."""
     server("c = accepted\n0"), client("dialled.send(b'?')")
-    need_ring_bytes(server)
+    if by_ring:
+        need_ring_bytes(server)
     server(f"background(lambda: accepted.recv(1) and accepted.sendall(bytes({ANSWER})))\n0")
     client(f"answer = background(lambda: dialled.recv({ANSWER}, socket.MSG_WAITALL))\n0")

@@ -64,6 +64,7 @@ spec:
             - --set=fleet.peers={{ .Release.Name }}-fleet.{{ .Release.Namespace }}.svc
             - --set=fleet.key_file=/etc/nearwire/fleet/key
             - --set=fleet.partition_ms=patient
+            - --set=cgroup=/sys/fs/cgroup
             {{- with .Values.metricsPort }}
             - --set=metrics.listen=:{{ . }}
             {{- end }}
@@ -89,7 +90,7 @@ spec:
             # After a reboot, pods start before the agent, and must still find containers.by_default.
             - {name: lasting, mountPath: /var/lib/nearwire}
             - {name: key, mountPath: /etc/nearwire/fleet, readOnly: true}
-            # The agent keeps a pod's rings well under the pod's memory limit.
+            # The agent keeps a pod's rings well under the pod's memory limit, and attaches its programs here.
             - {name: cgroups, mountPath: /sys/fs/cgroup, readOnly: true}
             # For pods that the CNI plugin registers, which names their namespaces by these files.
             - {name: namespaces, mountPath: /run/netns, mountPropagation: HostToContainer}

@@ -1,24 +1,23 @@
-#include "backstop/backstop.hpp"
-
+// The commands for the BPF programs that outlive the agent.
 #include <iostream>
 
+#include "backstop/backstop.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
 #include "cli/table.hpp"
 #include "control/client.hpp"
+#include "sockets/tickets.hpp"
 
 namespace nearwire::cli {
 namespace {
 
 using nlohmann::json;
 
-void attach() {
-  const char* wish = std::getenv("NEARWIRE_BACKSTOP");
-  if (wish != nullptr && wish == std::string_view("0")) {
-    std::cerr << "nearwire: the backstop is not attached, because NEARWIRE_BACKSTOP is 0\n";
-    return;
-  }
-  backstop::attach();
+bool is_wanted(const char* variable, const char* otherwise) {
+  const char* wish = std::getenv(variable);
+  if (wish == nullptr || wish != std::string_view("0")) return true;
+  std::cerr << "nearwire: " << otherwise << ", because " << variable << " is 0\n";
+  return false;
 }
 
 // An agent that has stopped cannot be asked. Any rings that SIGTERM has left end by themselves.
@@ -43,7 +42,9 @@ const Command kBackstop([](CLI::App& nearwire) {
       "backstop", "Manage the kernel hook that catches calls which go round Nearwire");
   command->require_subcommand(1);
   command->add_subcommand("attach", "Attach the hook for the whole machine, or bring it up to date")
-      ->callback(attach);
+      ->callback([] {
+        if (is_wanted("NEARWIRE_BACKSTOP", "the backstop is not attached")) backstop::attach();
+      });
 
   CLI::App* detach = command->add_subcommand("detach", "Take the hook away, once the agent has drained");
   detach->callback([agents = AgentChoice(*detach)] {
@@ -57,6 +58,30 @@ const Command kBackstop([](CLI::App& nearwire) {
   CLI::App* status = command->add_subcommand("status", "Show whether it is attached, and what it has caught");
   status->callback(
       [as_json = status->add_flag("--json")->description("Print JSON")] { show(as_json->count() != 0); });
+});
+
+const Command kTickets([](CLI::App& nearwire) {
+  CLI::App* command =
+      nearwire.add_subcommand("tickets", "Manage the kernel programs that prove each connection's two ends");
+  command->require_subcommand(1);
+  const auto add_cgroup = [](CLI::App& verb) {
+    return verb.add_option("--cgroup", "A cgroup2 folder")
+        ->type_name("FOLDER")
+        ->default_val(sockets::kRootCgroup);
+  };
+  CLI::App* attach = command->add_subcommand("attach", "Attach them, or replace those of another release");
+  attach->callback([cgroup = add_cgroup(*attach)] {
+    if (is_wanted("NEARWIRE_TICKETS", "the programs for tickets are not attached"))
+      sockets::attach_tickets(cgroup->as<std::string>());
+  });
+
+  CLI::App* detach = command->add_subcommand("detach", "Take them away, once the agent has drained");
+  detach->callback([cgroup = add_cgroup(*detach), agents = AgentChoice(*detach)] {
+    if (!sockets::has_ticket_programs(cgroup->as<std::string>())) return;
+    require_drained(control::kMachineStateFolder);
+    std::ranges::for_each(agents.folders(), require_drained);
+    sockets::detach_tickets(cgroup->as<std::string>());
+  });
 });
 
 }  // namespace
