@@ -46,6 +46,8 @@ constexpr size_t kBytesPerPoint = 16384;
 constexpr uint32_t kPointsOfSecondRequest = 3;
 // A connection with this many is worth a word to the agent.
 constexpr uint32_t kPointsForAgent = 6;
+// A peer that has not signed by then has no guest, or makes no calls. An offer waits for it at no cost.
+constexpr uint32_t kPointsForNamelessPeer = 1536;
 // So many calls are slow after each new reason to seek a slot. Ever fewer of the later ones are.
 constexpr uint8_t kFirstSlowCalls = 12;
 // After so many connections of one request in a row, a listener's next ones wait for their second.
@@ -193,10 +195,11 @@ void seek_slot(Socket& socket) {
   const bool has_had_slot = offering.cookie != 0;
   const Claim outcome = claim(socket, is_worth_agent || has_had_slot ||
                                           (offering.traffic >= kPointsOfSecondRequest && has_met_anyone()));
-  offering.needs_agent = outcome == Claim::kNeedsAgent;
+  offering.needs_agent = outcome == Claim::kNeedsAgent || (outcome == Claim::kLater && offering.peer == 0 &&
+                                                           offering.traffic >= kPointsForNamelessPeer);
   if (outcome == Claim::kTaken) return note_slot(socket);
   if (!is_worth_agent) return;
-  if (outcome == Claim::kNeedsAgent) return offer(socket);
+  if (offering.needs_agent) return offer(socket);
   begin_session();  // in which the reason is seen
   outcome == Claim::kShared ? back_off(socket, Reason::kForked)
                             : record_of(socket).set_reason(Reason::kOffered);
