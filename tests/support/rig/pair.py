@@ -22,7 +22,7 @@ import time
 
 from rig.commands import NEARWIRE as NW, SCRIPT, nw, spawn
 from rig.lab import conclude_in_lab, in_vm
-from rig.verdict import CONTROL, PLAIN, Missed, NotSetUp
+from rig.verdict import CONTROL, PLAIN, Missed, NotSetUp, call_witness
 
 
 class End:
@@ -72,7 +72,8 @@ def warm_onto_rings(a, b):
         before = a(data_segments)
         warm(a, b, 1)
         if PLAIN or a(data_segments) == before:
-            return warm(a, b, left)
+            warm(a, b, left)
+            return PLAIN or call_witness()  # while the programs' own counts are there
         time.sleep(0.1)
     raise NotSetUp(f"the connection did not reach rings:\n{nw('ss')}")
 
