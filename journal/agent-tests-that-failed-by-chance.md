@@ -56,3 +56,9 @@ We wrongly guessed that deleting the 400 bridges of `leave_on_a_full_host_deafen
 - The late error of `exit_in_other_long_cuts_loses_tail` did not come back. In 40 traced runs, ten at a time, it took 1.30 to 1.58 s, of which 1.2 to 1.4 s are the host's patience. Slow listings would explain it, but that is a guess. It is `quiet` now.
 - The control of `taken_host_address_resets_paused_vm` had a reset in 1 of 89 runs, at a load of about 150. It is not traced, and is `quiet` now.
 - A reply that a socket is gone still takes three looks at links, on the thread that also resets that VM's sockets. A held lock makes those errors late.
+
+## A drain that met a byte on its way
+
+`test_traffic_goes_to_tcp_and_comes_back` failed once under ASan, with 8,192 bytes of shared memory just after `drain`. It drains under traffic, and wanted none at once.
+The agent rightly keeps a sealed channel that has an unread byte, until its next tick after [the recall](recall.md), and counts it. The test's client has a byte on a ring for about a hundredth of its time.
+So the test was wrong, and there are now two. With a connection at rest, the memory must be gone when the command returns, as before. Under traffic, no connection may be on rings by then, and the memory must follow.

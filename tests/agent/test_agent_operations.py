@@ -5,6 +5,7 @@ import os
 import random
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -44,23 +45,46 @@ signal.sigwait([signal.SIGUSR1])
 connection.send(b"x")
 signal.pause()
 """
-
-
-@pytest.mark.parametrize("change, undo, reason", [
+TALK_UNTIL_TOLD = """
+import select, signal, socket, sys
+connection = socket.create_connection(sys.argv[1:])
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    connection.send(b"x")
+    connection.recv(1)
+print("quiet", flush=True)
+signal.pause()
+"""
+each_way_to_tcp = pytest.mark.parametrize("change, undo, reason", [
     (["drain"], ["undrain"], "operator"),
     (["tcp", "--vm", "vm1"], ["tcp", "--vm", "vm1", "--undo"], "operator"),
     (["tcp", "--port", PORT], ["tcp", "--port", PORT, "--undo"], "operator"),
     (["budget", "0"], ["budget", "default"], "budget"),
 ])
+
+
+@each_way_to_tcp
 def test_traffic_goes_to_tcp_and_comes_back(lab, change, undo, reason):
     client = start_echo(lab)
     wait_for_path(lab, "vm0", "shm")
     lab.cli("agent", *change)
-    assert lab.totals()["shm_memory_bytes"] == 0
+    assert lab.totals()["shm_connections"] == 0
     wait_for_path(lab, "vm0", "tcp", reason)
+    # A channel that had a byte on its way is kept until that byte has been recalled.
+    wait_until(lambda: lab.totals()["shm_memory_bytes"] == 0, "the memory to be freed")
     lab.cli("agent", *undo)
     wait_for_path(lab, "vm0", "shm")
     client.finish()
+
+
+@each_way_to_tcp
+def test_empty_rings_are_freed_before_the_command_returns(lab, change, undo, reason):
+    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    client = lab.start("vm0", PYTHON, "-c", TALK_UNTIL_TOLD, lab.addr("vm1"), PORT, stdin=subprocess.PIPE)
+    wait_for_path(lab, "vm0", "shm")
+    client.stdin.close()
+    client.wait_for_output("quiet")
+    lab.cli("agent", *change)
+    assert lab.totals()["shm_memory_bytes"] == 0
 
 
 def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
