@@ -10,7 +10,21 @@ They come when the network is back, and none is lost. If the peer crashes first,
 
 **Cause.** Under [the recall](../recall.md) a byte belongs to its writer until it is read. TCP had delivered it by the time that `poll` showed it.
 
-**Why it stays.** The reader could take frozen bytes in place, and drop their copies when those come. But a holder that took the socket in between would read them twice, with no error.
+**What was tried.** [drain-when-blocked.patch](../alternatives/remaining-faults/drain-when-blocked.patch) applies to 4d75d4ef. When a probe goes unanswered and the channel has unread bytes,
+the agent seals its rings and freezes none. The writer's guest leaves its run open, so the reader drains the ring in place. Each row is one run of the script, with that step after the link had been down for 3 s.
+
+| The writer then | The reader gets, with the link down | With the link up again |
+|---|---|---|
+| Does nothing, or waits in `select` | The request | Nothing more |
+| Writes again | `EAGAIN` | Both writes, in order |
+| Closes | `EAGAIN` | The request |
+
+No byte was lost or repeated, and the script itself passes.
+
+**Why it stays.** The patch cures only a writer that does nothing more. A socket may send no byte and no FIN while its ring has unread bytes, so the next write or close must freeze the ring.
+A departure must too. The patch also gives a channel a third state, between open and sealed, which pairing, probing and a successor would each have to learn.
+
+The reader could instead take frozen bytes in place, and drop their copies when those come. But a holder that took the socket in between would read them twice, with no error.
 That is the kind of fault that the recall removed, so we did not build it.
 
 **Test.** `tests/bugs/sockets/readable_bytes_vanish_with_the_link.py`
