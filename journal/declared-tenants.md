@@ -42,7 +42,7 @@ Each row had a serial already, to forget the oldest. That is now a Lamport clock
 - A VM or a container of `ctr` that restarts with no tenant is alone, where 0.5.0 gave it the earlier one. `tenant set` restores that.
 - A tenant that 0.5.0 stored for a chosen id now holds for any container with that id. That release also compared the tenant that it would otherwise have had.
 - If a replica's chosen id goes to a new container, that one counts as the replica, and has the default tenant.
-- A host outside a fleet [still takes](bugs/arrival_outside_a_fleet_joins_empty_tenant.md) an arrival with no `--tenant` for one of the empty tenant. It has nothing else to go by.
+- A host outside a fleet took an arrival with no `--tenant` for one of the empty tenant, until [every arrival had to name its tenant](bugs/arrival_with_own_number_joins_empty_tenant.md).
 
 A review expected 1,200 lines to go. About 350 went. The table, its command, the conversion and the split of `host.cpp` into three files have added about 600. The rest of what the review counted keeps namespaces and addresses, and stays.
 

@@ -8,6 +8,6 @@
 which starts at 2^52. An arrival with such a number and no known tenant shares with nobody. The number gives no tenant, and only raises the doubt.
 A bit at the low end would have put half of 0.5.0's running VMs in doubt, and a longer mark there would have made numbers collide in a large fleet.
 
-[Other numbers still say nothing](arrival_with_own_number_joins_empty_tenant.md).
+Other numbers said nothing, so [a plainer rule](arrival_with_own_number_joins_empty_tenant.md) has replaced the mark.
 
 **Test.** `tests/bugs/isolation/arrival_outside_a_fleet_joins_empty_tenant.py`

@@ -150,6 +150,7 @@ void arrive_vm(const Options& options, json request) {
     if (!saved) base::fail("`nearwire vm depart --images` has written nothing in {}", options.images);
     control::note_restore(*saved, options.images, request.at("netns").get<std::string>());
     if (options.vm.incarnation == 0) request["incarnation"] = saved->incarnation;
+    request["had_no_tenant"] = saved->tenant.empty();
     if (saved->has_tenant && request.value("keeps_tenant", false))
       request.update({{"tenant", saved->tenant}, {"keeps_tenant", false}});
   }
@@ -176,7 +177,7 @@ std::vector<CLI::Option*> add_description(CLI::App& hook, control::VmSpec& vm) {
       hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses (default: those of its links)")
           ->delimiter(','),
       hook.add_option("--tenant", vm.tenant,
-                      "Only VMs of one tenant are paired (default: the one that it has)"),
+                      "Only VMs of one tenant are paired. An arrival needs it, as '' if the VM has none"),
       hook.add_option("--incarnation", vm.incarnation,
                       "Kept through migrations, and higher after each restart")
           ->check(CLI::NonNegativeNumber),

@@ -23,13 +23,9 @@ constexpr size_t kMostAddresses = 256;
 // meter and crash detection open in it.
 constexpr int kOwnDescriptors = 12;
 
-// The agent's numbers for runs that began in a tenant lie between this and its double.
-constexpr uint64_t kBeganInTenant = uint64_t{1} << 52;
-
-uint64_t new_incarnation(const std::string& tenant) {
+uint64_t new_incarnation() {
   using namespace std::chrono;
   const uint64_t now = duration_cast<microseconds>(system_clock::now().time_since_epoch()).count();
-  if (!tenant.empty()) return now + kBeganInTenant;
   return now < kLeastChosenIncarnation ? now + kLeastChosenIncarnation : now;
 }
 
@@ -42,10 +38,6 @@ bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns, 
 }
 
 }  // namespace
-
-bool began_in_tenant(uint64_t incarnation) {
-  return incarnation / kBeganInTenant == 1;
-}
 
 void check_name(const char* what, const std::string& name) {
   if (name.size() > kLongestName ||
@@ -263,7 +255,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives, bo
   }
   const bool is_new = !goes_on || vm(spec.name).spec.tenant != spec.tenant;
   if (is_new) check_replacement(spec, netns, arrives);
-  if (is_new && spec.incarnation == 0) spec.incarnation = new_incarnation(spec.tenant);
+  if (is_new && spec.incarnation == 0) spec.incarnation = new_incarnation();
   Vm& admitted = is_new ? admit_new(spec, std::move(netns), discovered, arrives) : vm(spec.name);
   const bool stays_away = admitted.is_away() && !arrives;
   if (!is_new && !stays_away && !admitted.has_door) {
@@ -334,7 +326,7 @@ const Vm& Registry::admit_with_own_kernel(control::VmSpec spec, ChannelSupplier&
                                           fleet::Forward forward, bool has_departed) {
   check_with_own_kernel(spec);
   forget_former(spec.name);
-  if (spec.incarnation == 0) spec.incarnation = new_incarnation(spec.tenant);
+  if (spec.incarnation == 0) spec.incarnation = new_incarnation();
   Vm& admitted = members_.contains(spec.name)
                      ? vm(spec.name)
                      : enter({spec, 0, false, false, {}, name_run(spec, false)},

@@ -11,8 +11,6 @@ namespace nearwire::agent {
 
 // Throws unless a VM or a tenant, as `what` says, may have that name.
 void check_name(const char* what, const std::string& name);
-// False if the number does not tell, as an orchestrator's own does not.
-bool began_in_tenant(uint64_t incarnation);
 
 // Which VMs are on this host. Each change is made on the broker's one thread, which puts it in one order with
 // pairing and sealing. Each can be repeated, and throws if it cannot be made.

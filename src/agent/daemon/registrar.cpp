@@ -33,8 +33,9 @@ std::vector<control::Enrolment> filed_in(const std::filesystem::path& state_fold
 json warning_about(const std::string& name, const std::string& tenant) {
   if (!fleet::is_unknown_tenant(tenant)) return json::object();
   log::warning("tenant_in_doubt", {{"name", name}});
-  return {{"warning",
-           fmt::format("{} has had a tenant before, so it is in a tenant of its own: give --tenant", name)}};
+  return {{"warning", fmt::format("the tenant of {} is not known here, so it shares memory with nobody: give "
+                                  "--tenant, or --tenant '' if it has none",
+                                  name)}};
 }
 
 }  // namespace
@@ -158,6 +159,8 @@ bool Registrar::obey(const std::string& command, const json& request, const Resp
     travels = {{"has_tenant", true},
                {"tenant", order->tenant},
                {"order_stamp", tenants_.serial_of(order->tenant, dumped->enrolments)}};
+  } else if (dumped != nullptr) {
+    travels = {{"tenant", dumped->spec.tenant}};
   }
   if (checkpoints_.obey(command, request, adding(travels, respond))) return true;
   const std::optional<json> result = carry_out(command, request);
@@ -211,19 +214,20 @@ Respond Registrar::follow_machine(json& request, bool is_known, const Respond& r
   });
 }
 
-// The fleet has what was declared for this run on its last host, but only as a key.
-std::optional<std::string> Registrar::declared_tenant(const control::VmSpec& vm, const Enrolments& enrolments,
-                                                      bool arrives) const {
-  std::optional<std::string> tenant = tenants_.tenant_of(vm, enrolments);
-  if (!arrives || vm.incarnation == 0) return tenant;
+// An arrival that names no tenant has the one that is declared here or that its namespace has, unless the
+// fleet knows this run under another. Only a checkpoint can say that it has none.
+std::optional<std::string> Registrar::tenant_of_arrival(const control::VmSpec& vm,
+                                                        const Enrolments& enrolments, bool had_none) const {
   const Vm* const departed = registry_.named(vm.name);
   if (departed != nullptr && departed->spec.incarnation == vm.incarnation) return departed->spec.tenant;
-  const std::set<uint64_t> keys = registry_.tenants_of_run(vm);
-  if (keys.empty() && !tenant && vm.tenant.empty() && began_in_tenant(vm.incarnation))
-    return fleet::unknown_tenant(fleet::key_of_tenant(vm.tenant));
-  if (keys.empty() || (tenant && keys.contains(fleet::key_of_tenant(*tenant)))) return tenant;
-  if (keys.contains(fleet::key_of_tenant(vm.tenant))) return std::nullopt;
-  return fleet::unknown_tenant(*keys.begin());
+  const std::set<uint64_t> keys = vm.incarnation != 0 ? registry_.tenants_of_run(vm) : std::set<uint64_t>();
+  const auto fits = [&](const std::string& tenant) {
+    return keys.empty() || keys.contains(fleet::key_of_tenant(tenant));
+  };
+  if (auto declared = tenants_.tenant_of(vm, enrolments); declared && fits(*declared)) return declared;
+  if (!fits(vm.tenant)) return fleet::unknown_tenant(*keys.begin());
+  if (had_none || !vm.tenant.empty()) return std::nullopt;
+  return fleet::unknown_tenant(fleet::key_of_tenant(vm.tenant));
 }
 
 // A runtime, the CNI plugin and a service's drop-in register by themselves, and yield to the operator.
@@ -264,8 +268,11 @@ json Registrar::add(const json& request, Registry::Entrance entrance) {
     if (!inhabitants.empty()) spec.tenant = inhabitants[0].vm.tenant;
     if (is_ordered) spec.tenant = order->tenant;
     if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
-    if (!is_ordered && (earlier == nullptr || earlier->discovered))
-      declared = declared_tenant(spec, inhabitants, entrance == Registry::Entrance::kArrived);
+    if (!is_ordered && (earlier == nullptr || earlier->discovered)) {
+      declared = entrance == Registry::Entrance::kArrived
+                     ? tenant_of_arrival(spec, inhabitants, request.value("had_no_tenant", false))
+                     : tenants_.tenant_of(spec, inhabitants);
+    }
     spec.tenant = declared.value_or(spec.tenant);
   }
 

@@ -40,8 +40,9 @@ class Registrar {
   std::optional<nlohmann::json> carry_out(const std::string& command, const nlohmann::json& request);
   nlohmann::json add(const nlohmann::json& request, Registry::Entrance entrance);
   // For a VM that is added with no tenant, and has none by its namespace. Nothing if it keeps the default.
-  [[nodiscard]] std::optional<std::string> declared_tenant(const control::VmSpec& vm,
-                                                           const Enrolments& enrolments, bool arrives) const;
+  [[nodiscard]] std::optional<std::string> tenant_of_arrival(const control::VmSpec& vm,
+                                                             const Enrolments& enrolments,
+                                                             bool had_none) const;
   nlohmann::json note_enrolments(const nlohmann::json& request);
   void remove(const nlohmann::json& request);
   [[nodiscard]] bool is_spoken_for(const std::string& name, uint64_t netns_cookie) const;

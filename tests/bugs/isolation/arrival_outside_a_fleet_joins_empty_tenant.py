@@ -18,7 +18,7 @@ def case(rig):
     web = rig.vm("web", "10.77.0.12")
     run = web.add(one)
     one.ask("vm", "depart", "web")
-    two.ask("vm", "arrive", "web", "--netns", web.netns, "--incarnation", run)
+    two.ask("vm", "arrive", "web", "--netns", web.netns, "--incarnation", run, "--tenant", "")
     tenants = {name: vm["tenant"] for name, vm in two.vms().items()}
     print("expected: only web, which never had a tenant, is in the empty one\ncame:    ", tenants)
     return tenants["db"] != "" and tenants["web"] == ""

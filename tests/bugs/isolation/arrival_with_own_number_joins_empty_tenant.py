@@ -1,26 +1,33 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A VM gets `vm arrive` with no `--tenant` on a host that has not heard of it. If you chose its incarnation, or gave it its tenant after it had one, it is in the empty tenant, and may share memory with the VMs there.
-# Harm: operations
-# Rank: 55
-# Why: That host cannot tell it from a VM that never had a tenant, which must keep its rings.
+# Status: fixed
 """A VM of the tenant red migrates between two hosts that are in no fleet, and `vm arrive` has no --tenant.
 Its orchestrator has chosen its incarnation.
 
-`control` gives it.
+Another VM has no tenant, migrates as the manual says, and must use rings with a VM of its new host.
+
+`control` gives the option.
 """
 
-from rig.namespaces import CONTROL, main
+import json
+
+from rig.namespaces import CONTROL, main, until
 
 
 def case(rig):
+    def move(vm, *words, tenant):
+        run = vm.add(one, *words)
+        one.ask("vm", "depart", vm.name)
+        return two.ask("vm", "arrive", vm.name, "--netns", vm.netns, "--incarnation", run, *tenant).stderr
+
     one, two = rig.host("one", "10.77.0.1").start(), rig.host("two", "10.77.0.2").start()
-    db = rig.vm("db", "10.77.0.11")
-    run = db.add(one, "--tenant", "red", "--incarnation", "7")
-    one.ask("vm", "depart", "db")
-    two.ask("vm", "arrive", "db", "--netns", db.netns, "--incarnation", run, *["--tenant", "red"] * CONTROL)
+    db, web, cache = rig.vm("db", "10.77.0.11"), rig.vm("web", "10.77.0.12"), rig.vm("cache", "10.77.0.13")
+    said = move(db, "--tenant", "red", "--incarnation", "7", tenant=["--tenant", "red"] * CONTROL)
+    move(web, tenant=["--tenant", ""])
+    cache.add(two)
+    rig.talk(web, cache)
+    until(lambda: any(each["path"] == "shm" for each in json.loads(two.ask("ss", "--json").stdout)), 60, "rings")
     print("expected: any tenant but the empty one\ncame:    ", repr(tenant := two.vms()["db"]["tenant"]))
-    return tenant != ""
+    return tenant != "" and ("--tenant" in said) != CONTROL
 
 
 main(case)

@@ -27,7 +27,7 @@ def case(rig):
     check("in the empty tenant", two.vms()["db"]["tenant"] == "", False)
     arrive(db, "--tenant", "red")
     check("with the option", two.vms()["db"]["tenant"], "red")
-    check("one that had none", (arrive(web), two.vms()["web"]["tenant"]), ("", ""))
+    check("one that had none", (arrive(web, "--tenant", ""), two.vms()["web"]["tenant"]), ("", ""))
     return check
 
 

@@ -18,7 +18,7 @@ def case(rig):
     hold, feed = rig.leave_unread(host, web, db, host.command, "env", "-i", "/bin/cat")
     if not CONTROL:
         host.ask("vm", "depart", "db")
-        two.ask("vm", "arrive", "db", "--netns", db.netns, "--incarnation", run)
+        two.ask("vm", "arrive", "db", "--netns", db.netns, "--incarnation", run, "--tenant", "")
         host.ask("vm", "remove", "db")
         host = two
     host.ask("vm", "remove", "db")

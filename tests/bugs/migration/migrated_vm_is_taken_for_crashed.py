@@ -34,6 +34,8 @@ def case(rig):
             db.name,
             "--netns",
             db.netns,
+            "--tenant",
+            "",
             "--incarnation",
             db.add(one, "--pid", old.pid),
         ]

@@ -29,7 +29,7 @@ def case(rig):
         source.wait_for_rings()
         for vm, number in zip(vms, numbers):
             source.ask("vm", "depart", vm.name)
-            target.ask("vm", "arrive", vm.name, "--netns", vm.netns, "--incarnation", number)
+            target.ask("vm", "arrive", vm.name, "--netns", vm.netns, "--incarnation", number, "--tenant", "")
         source.stop()
         if CONTROL:
             source.start()

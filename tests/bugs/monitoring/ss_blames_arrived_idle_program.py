@@ -30,7 +30,8 @@ def case(rig):
     web.python(one.command, CLIENT, db.address).said("idle", 60, "the client")
     for vm, run in runs.items():
         one.ask("vm", "depart", vm.name)
-        two.ask("vm", "add" if CONTROL else "arrive", vm.name, "--netns", vm.netns, "--incarnation", run)
+        verb = "add" if CONTROL else "arrive"
+        two.ask("vm", verb, vm.name, "--netns", vm.netns, "--incarnation", run, "--tenant", "")
         one.ask("vm", "remove", vm.name)
     time.sleep(12)
     reasons = [each["reason_code"] for each in json.loads(two.ask("ss", "--json").stdout)]

@@ -169,7 +169,7 @@ class Vm:
             f"ip -n {host.ns} link set {self.link} master hub0 up; ip -n {self.ns} link set lo up; ip -n {self.ns} link set eth0 up;"
             f"ip netns exec {self.ns} sh -c 'echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify'"
         )
-        self.addresses = addresses
+        self.addresses, self.has_tenant = addresses, False
         for address in addresses:
             self.gain(address)
         self.new_process()
@@ -203,6 +203,7 @@ class Vm:
         said = self.host.nw(
             f"vm {verb} {self.name} --netns {self.path} {options}" + f" --pid {self.process.pid}" * pid
         )
+        self.has_tenant |= "--tenant" in options.replace("--tenant ''", "")
         self.incarnation = said.split()[-1] if said else self.incarnation
         return self
 
@@ -214,6 +215,8 @@ class Vm:
         self.sh(f"ip link set eth0 address {self.mac}")  # makes it announce itself by ARP
 
     def arrive(self, options=""):
+        if not self.has_tenant and "--tenant" not in options:
+            options += " --tenant ''"
         return self.add(f"--incarnation {self.incarnation} {options}", verb="arrive")
 
     def copy_on(self, host):
