@@ -75,19 +75,24 @@ bool owes_bytes(const SlotEnd& writer) {
          channel::has_unread(writer.outgoing());
 }
 
-// Bytes that crossed a dead reader's FIN would turn the writer's reset into EPIPE. If no FIN comes, a forked
-// child has the reader's socket. Otherwise the run is left to the writer's guest, and the socket's other
-// holders get the error that TCP would give.
-bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed_by) {
-  if ((writer.memory->header.state.load() & Header::died(1 - static_cast<int>(writer.side))) == 0)
-    return false;
-  if (writer.peer().has_ended.load() != 0) return false;  // behind its own FIN, TCP gives EPIPE too
+// The socket's events once a dead peer's FIN or reset has come. If none does, a forked child has its socket.
+short await_dead_peers_end(int socket, const SlotEnd& end, Clock::time_point closed_by) {
+  if ((end.memory->header.state.load() & Header::died(1 - static_cast<int>(end.side))) == 0) return 0;
+  if (end.peer().has_ended.load() != 0) return 0;  // behind its own FIN, TCP gives EPIPE too
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
-  pollfd end{socket, POLLRDHUP, 0};
-  if (poll(&end, 1, std::max(static_cast<int>(left.count()), 0)) <= 0) return false;
+  pollfd polled{socket, POLLRDHUP, 0};
+  poll(&polled, 1, std::max(static_cast<int>(left.count()), 0));
+  return polled.revents;
+}
+
+// Bytes that crossed a dead reader's FIN would turn the writer's reset into EPIPE. So the run is left to the
+// writer's guest, and the socket's other holders get the error that TCP would give.
+bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed_by) {
+  const short events = await_dead_peers_end(socket, writer, closed_by);
+  if (events == 0) return false;
   if (!owes_bytes(writer)) return false;  // recalled meanwhile, so the FIN may be that child's answer
   if (writer.shared().has_left()) return true;
-  if ((end.revents & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
+  if ((events & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
   change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);
   return true;
 }
@@ -131,7 +136,10 @@ bool settle(int socket, const SlotEnd& end, Scope scope, Clock::time_point close
     if (!change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark) || !end_run(socket, end)) return false;
   }
   if (end.shared().run() != Run::kNone || end.shared().has_left()) return true;
-  change_mark(socket, F_OFD_SETLK, F_UNLCK, spent_marks(end, scope));
+  // Another holder must then ask the guest, which alone can tell whether a reset stands for a FIN.
+  const bool was_killed_in_run = end.peer().run() != Run::kNone && !channel::has_unread(end.incoming()) &&
+                                 await_dead_peers_end(socket, end, closed_by) != 0;
+  change_mark(socket, F_OFD_SETLK, F_UNLCK, was_killed_in_run ? wire::kRingsMark : spent_marks(end, scope));
   return true;
 }
 

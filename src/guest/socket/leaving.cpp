@@ -72,7 +72,10 @@ void let_go_of_slot(Socket& socket) {
 // With both turns.
 void leave_slot(Socket& socket) {
   learn_of_reset_by_fin(socket);
-  if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) take_reset_for_fin(socket);
+  if (socket.has(Fact::kPeerHasClosed) && !has_unread(incoming_of(socket))) {
+    take_reset_for_fin(socket);
+    share_peers_close(socket);
+  }
   // A process that has let go of its host has removed the marks, and these would be a relative's.
   if (!pass_recalled(socket)) expect_true_edge(socket);  // since no watch can learn how far the ring had come
   if (!socket.holders.is_idle()) remove_slot_marks(socket);
@@ -123,6 +126,8 @@ bool would_reset_drop_recall(const Socket& socket) {
 }
 
 void drain(Socket& socket) {
+  if (const uint32_t events = socket.holders.has_relatives() ? poll_now(socket.descriptor, 0) : 0)
+    events_after_death(socket, events);
   learn_of_reset_by_fin(socket);
   if (!try_to_end_run(socket)) return;
   if (needs_slot(socket)) return show_progress_to_holders(socket);

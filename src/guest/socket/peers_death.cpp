@@ -99,6 +99,17 @@ void note_write_to_closed_peer(Socket& socket) {
   if (!has_unread_in_ring(socket)) take_reset_for_fin(socket);
   if (socket.error.load() == 0) hold_error(socket, EPIPE);
   socket.note(Fact::kShutForWriting);
+  if (socket.holders.may_be_shared()) remove_lasting_marks(socket.descriptor, wire::kPeerHasClosedMark);
+}
+
+void share_peers_close(Socket& socket) {
+  if (!socket.holders.may_be_shared() || socket.has(Fact::kShutForWriting)) return;
+  if (socket.has(Fact::kPeerHasClosed)) {
+    set_lasting_mark(socket.descriptor, wire::kPeerHasClosedMark);
+  } else if (surely_has_lasting_mark(socket.descriptor, wire::kPeerHasClosedMark)) {
+    socket.note(Fact::kPeerHasClosed);
+    post_news(socket, SocketNews::kUnsettled);
+  }
 }
 
 uint32_t events_after_death(Socket& socket, uint32_t events) {

@@ -27,6 +27,9 @@ bool thaw_ring(Socket& socket);
 // The first write behind a FIN succeeds, and draws a reset.
 void note_write_to_closed_peer(Socket& socket);
 
+// Only the holder with the slot can prove the death. It tells the others, or this one learns from it.
+void share_peers_close(Socket& socket);
+
 // Gives `events`, which the kernel has just reported, as TCP would have. If they show an error, or a FIN that
 // the peer's guest did not announce, the next call ends the rings first.
 uint32_t events_after_death(Socket& socket, uint32_t events);

@@ -5,7 +5,7 @@
 #include <sys/uio.h>
 
 #include "guest/link/session.hpp"
-#include "guest/socket/socket.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/unread_reset.hpp"
@@ -126,7 +126,8 @@ void learn_of_reset_before_dump(Socket& socket) {
 // The writer sets its mark and then looks for the kFamilyMark, which this process has just removed.
 void learn_of_relatives_error(Socket& socket) {
   if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
-  if (const int error = taken_error(socket)) hold_error(socket, error);
+  if (const int error = taken_error(socket)) return hold_error(socket, error);
+  if (is_kernels_alone(socket)) share_peers_close(socket);
 }
 
 // No step sleeps on a closed socket, so a thread's is soon over. Another holder may be stopped in its step,

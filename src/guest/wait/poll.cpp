@@ -286,6 +286,8 @@ class Poll {
     }
     switch (file != nullptr && events != POLLNVAL ? file->kind : Kind::kFree) {
       case Kind::kSocket:
+        if ((events & POLLHUP) != 0 && static_cast<Socket&>(*file).holders.is_idle())
+          hold_for_wait(entry.descriptor);
         events = finding.source == Source::kRings
                      ? current_events(static_cast<Socket&>(*file), entry.events)
                      : amend_events(static_cast<Socket&>(*file), events, entry.events);

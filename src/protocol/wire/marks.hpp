@@ -56,6 +56,8 @@ inline constexpr MarkField kInheritedMark = mark_field(10);
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.
 inline constexpr MarkField kTakenMark = mark_field(23);
+// Lasting: the socket's reset stood for a killed peer's FIN, and no holder has written since.
+inline constexpr MarkField kPeerHasClosedMark = mark_field(24);
 // Lasting: a holder has reported the held error (guest/socket/pending_error.hpp).
 inline constexpr MarkField kToldMark = mark_field(25);
 // A process's, exclusive: it alone may test and set the kToldMark.
