@@ -1,16 +1,25 @@
-# Three deaths take a ring along
+# Three deaths took a ring along
 
-This bug is open. Release 0.5.0 does not have it, since its idle children kept their parents' channels.
+Release 0.5.0 does not have this bug, since its idle children kept their parents' channels.
 
 **Found by.** `chaos.hands` with heirs, in 6 of 32 runs side by side.
 
-**How it shows.** A writer is killed with bytes in its ring, their reader ends too, and the agent's worker is killed or reloaded within some tens of milliseconds. Both have forked children, which get a reset after 2 s.
+**How it showed.** A writer was killed with bytes in its ring, their reader ended too, and the agent's worker was killed or reloaded within some tens of milliseconds. Both had forked children, which got a reset after 2 s.
 
-**Cause.** A new worker finds channels in the processes that have them. With both gone, the memory is gone.
+**Cause.** A new worker found channels in the processes that have them. With both gone, the memory was gone.
 
-**What was cured.** A reader that exits on unread ring bytes while it has relatives now waits up to a second for their recall, as it does before an `exec`. That was five of the six.
+**A first cure.** A reader that exited on unread ring bytes while it had relatives waited up to a second for their recall. That was five of the six, but the reader can be killed too.
 
-**What remains.** The reader can be killed too. `chaos.hands` still meets that, in 1 of 30 runs side by side, and rightly fails. Its judgement is unchanged.
-No cure has been tried. Something that outlives the worker would have to keep each channel's file, and pass it to the next.
+**Fix.** Each worker starts a keeper with `CLONE_VM`. It holds one descriptor and sleeps, so the worker's mappings outlive the worker. The successor finds it by its lock on the totals' file,
+looks through its mappings as through any process's, recalls the dead processes' rings from their heirs, starts its own keeper and kills the old one.
+
+| Other option | Why not |
+|---|---|
+| The supervisor keeps each channel's descriptor | 50,000 channels need as many descriptors, and one message each to add and to drop. A lost message is a leak |
+| The supervisor maps a page of each | No descriptors, but the same messages. And after an upgrade the supervisor is still the old program |
+| The closer shares the memory too | It allocates, and a dead worker may hold the allocator's lock |
+
+A keeper costs nothing for a channel, and never wakes. It starts only after its worker has recovered, so workers that fail as they start leave no heaps behind.
+The dead worker's heap stays until then. The kernel's OOM killer ends every process that shares its victim's memory, and a restart of the whole service ends the keeper too. The children then get a reset, as before.
 
 **Test.** `tests/bugs/fork_and_exec/three_deaths_take_ring_along.py`

@@ -15,6 +15,7 @@
 #include "agent/daemon/succession.hpp"
 #include "agent/fleet/witness/witness.hpp"
 #include "agent/local/crashed_channels.hpp"
+#include "agent/processes/keeper.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
@@ -83,6 +84,7 @@ class Worker {
     beat();
     loop_.run();
     leave_to_successor(host_.flush(has_successor_));
+    if (!needs_keeper_) keeper::stop();
     send_beat({}, kFarewell);
     log::info("agent_stopped");
     log::flush();
@@ -163,6 +165,7 @@ class Worker {
   void end(bool has_successor, bool leaves_channels) {
     is_ending_ = true;
     has_successor_ = has_successor;
+    needs_keeper_ = has_successor && leaves_channels;
     control_->close(has_successor);
     host_.close(has_successor, leaves_channels, [this] { loop_.stop(); });
     last_moment_.expires_after(kLongestEnd);
@@ -232,6 +235,7 @@ class Worker {
   Clock::time_point next_sign_of_life_;
   bool is_ending_ = false;
   bool has_successor_ = false;
+  bool needs_keeper_ = true;
   bool sigterm_is_restart_;
   base::Descriptor legacy_;
   Invocation invocation_;
@@ -269,7 +273,9 @@ void work() {
     const Settings& settings = succession.configuration().settings;
     log::start(settings.name, settings.log_level);
     if (files[5]) BellFoundry(std::move(files[5])).await();
+    keeper::find_earlier(files[1].get());
     worker.emplace(briefing, std::move(succession), files[1].get(), std::move(files[4]));
+    keeper::replace_earlier(files[1].get());
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});

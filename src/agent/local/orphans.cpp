@@ -128,4 +128,20 @@ Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopte
   return is_certain ? Sealed::kAll : Sealed::kUncertain;
 }
 
+void seal_kept(const Process& keeper, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer) {
+  HeirSearch search;
+  for (const Process::Memfd& memfd : keeper.memfds()) {
+    const auto name = adopted.contains(memfd.inode) ? std::nullopt : ChannelName::parse(memfd.name);
+    if (!name || name->layout_version != channel::kLayoutVersion) continue;
+    for (const uint32_t side : {0U, 1U}) {
+      if (!Process(name->pids[side]).is_ending()) continue;
+      const std::shared_ptr memory = map_foreign_memfd<channel::Channel>(keeper.open(memfd).get());
+      if (!memory) break;
+      // If it is sealed, that side may have died since.
+      is_sealed(*memory) ? search.recall(*name, side, ends_of(side, *name, *memory, signer), memory)
+                         : void(seal_channel(keeper, *name, memory, signer, search));
+    }
+  }
+}
+
 }  // namespace nearwire::agent

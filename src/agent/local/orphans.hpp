@@ -19,6 +19,8 @@ enum class Sealed {
 // On the VM's errand. `adopted` are the inodes to leave alone. Every step can be repeated, so it does not
 // matter where an earlier agent was killed. Paging the guests is left to the caller.
 Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
+// The same for the dead processes' sides of what an earlier worker's keeper has (processes/keeper.hpp).
+void seal_kept(const Process& keeper, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
 // The same for this kernel's side of a channel between two. False if a recall is unfinished.
 bool seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer);
 

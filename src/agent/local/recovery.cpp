@@ -5,6 +5,7 @@
 
 #include "agent/local/local.hpp"
 #include "agent/local/orphans.hpp"
+#include "agent/processes/keeper.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
 
@@ -157,6 +158,10 @@ void Local::act(to_local::Recover& message) {
     count(*surveys.at(&site), site.name);
     broker_(to_broker::OrphansSealed{site.id, message.vms.extract(site.id).mapped(), outcome_of(sealed)});
   });
+  for (const Process& keeper : keeper::earlier()) {
+    queue.start([pid = keeper.pid(), kept, signer = signer_] { seal_kept(Process(pid), *kept, signer); })
+        .wait_for(std::chrono::seconds(1));
+  }
   for (const auto& [vm, ticket] : message.vms)
     broker_(to_broker::OrphansSealed{vm, ticket, Outcome::kGivenUp});
 }

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: If both ends of a connection are killed just as the agent restarts, their forked children get a reset in place of the ring's unread bytes.
-# Harm: reset
-# Rank: 80
-# Why: A new agent finds a channel only in a living process.
+# Status: fixed
 """A writer with bytes in its ring, their reader and the agent's worker are all killed. On TCP the two children go on.
 In `control` the reader exits.
 """
