@@ -10,6 +10,7 @@ HARMS = {
     "bytes": "Lost or wrong bytes",
     "reset": "Error on a healthy connection",
     "delay": "Late error or stall",
+    "lookalike": "Late error, where a crash looks like a living peer",
     "results": "Result unlike the kernel's",
     "speed": "Stays on TCP",
     "operations": "Operations",

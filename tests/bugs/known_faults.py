@@ -20,6 +20,14 @@ judgement, not a measurement. Each row links to a script that shows the fault, w
 
 `tests/bugs/known_faults.py` generates this page from those scripts' headers.
 """
+LIMIT = """
+## One limit that no design can lift
+
+A crash's error is late or missing for as long as its partner's host sees just what it would see of a living
+peer. An earlier error would reset healthy connections too. [Crash detection](fleet.md#when-an-error-is-late)
+has the cases, and these scripts show some:
+{}.
+"""
 # Each heading, with the last rank under it.
 GROUPS = {
     "With no failure and no unusual program": 11,
@@ -42,10 +50,13 @@ def row(script):
 def page():
     scripts = [script for script in map(headers.read, headers.paths()) if script.is_open]
     scripts.sort(key=lambda script: (script.rank, script.name))
+    lookalikes = [script for script in scripts if script.harm == "lookalike"]
+    scripts = [script for script in scripts if script not in lookalikes]
     text = INTRODUCTION
     for heading, group in itertools.groupby(scripts, heading_of):
         text += f"\n## {heading}\n\n| Fault | Kind | Shown by |\n|---|---|---|\n" + "".join(map(row, group))
-    return text
+    links = [f"[{each.name.replace('_', ' ')}](../{each.path.relative_to(ROOT)})" for each in lookalikes]
+    return text + LIMIT.format(",\n".join(links))
 
 
 if sys.argv[1:] == ["--check"]:

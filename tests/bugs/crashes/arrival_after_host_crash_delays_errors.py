@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: In a fleet of two, the errors for a host's crash take 11 s if one of its VMs is announced on the other host within a second.
-# Harm: delay
+# Harm: lookalike
 # Rank: 50
 # Why: That VM's packets look like a queue of its old ones, which must cost no connection.
 # Tries: 40

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: A dead host's partners get no error while an unknown machine sends from the address of one of its VMs.
-# Harm: delay
+# Harm: lookalike
 # Rank: 61
 """A host with two VMs crashes. A machine that no agent knows takes one's address, and talks to the partner. That counts
 as a sign of the host's life, so the other VM's connection gets no error for as long as the talk lasts.

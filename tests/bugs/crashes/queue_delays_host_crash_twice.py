@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: After a host crashes, a network queue in front of the partner's host delays the error by twice the queue's depth.
-# Harm: delay
+# Harm: lookalike
 # Rank: 26
 """A flow keeps a lossless queue of about 0.9 s in front of the partner's host. Another host crashes, and
 the error takes 1.3 s plus twice the queue's depth, which is also over 2 s after the dead host's last packet

@@ -2,7 +2,7 @@
 # Status: open
 # Needs: quiet
 # Fault: A reader gets no error if its peer's death is not reported and a VM that answers nothing has taken the address.
-# Harm: delay
+# Harm: lookalike
 # Rank: 44
 """A VM dies, and its host never says so. A VM that drops both stray packets and pings takes the address on another host.
 The old VM's partner gets no error.

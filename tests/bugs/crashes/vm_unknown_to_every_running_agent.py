@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: The partners of a dead host's VM get no error if no running agent has heard of that VM.
-# Harm: delay
+# Harm: lookalike
 # Rank: 55
 """In a fleet of two, host 1's agent is stopped while a VM starts on host 2 and a program on host 1 connects
 to it. Host 2 crashes. When host 1's agent is back it finds host 2 silent, but the program never gets an

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: If a VM dies in a migration while its partner is paused, the partner's error is late.
-# Harm: delay
+# Harm: lookalike
 # Rank: 41
 """A VM dies in a migration while its partner's link is down, as in a pause. The error waits for that link.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: If a VM dies in a migration, its partners' errors wait while any host of the fleet is behind a network queue.
-# Harm: delay
+# Harm: lookalike
 # Rank: 42
 """A VM dies in a migration while a third host is behind a queue of 2 s. The error waits for that host's answer.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: open
 # Fault: A migrating VM whose link is down does not learn of its peer's crash until it has a link again.
-# Harm: delay
+# Harm: lookalike
 # Rank: 34
 # Why: It cannot ask whether the dead VM's kernel still has a FIN or bytes to deliver.
 """A VM has departed, and runs on with its link down. Its peer crashes, and no error comes.
