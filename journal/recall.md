@@ -41,6 +41,6 @@ The kernel drops it before it releases the process's sockets. A reader outside N
 ## What it costs in behaviour
 
 - With the agent away, a socket's next holder gets the ring's bytes only at their writer's next call.
-- If the writer has been killed with bytes unread, only [their reader's process](bugs/killed_writers_bytes_miss_next_holder.md) can give them to another holder.
+- If the writer has been killed with bytes unread, [their reader's process](bugs/killed_writers_bytes_miss_next_holder.md) must give them to another holder, or [the agent](bugs/killed_readers_ring_misses_its_child.md) once that is dead too.
 - An agent that is frozen in the middle of a recall stalls that writer until it runs again. So it does the child of a killed writer.
 - A `close` that goes round the library during a run resets the connection.

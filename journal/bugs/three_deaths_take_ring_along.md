@@ -8,7 +8,7 @@ Release 0.5.0 does not have this bug, since its idle children kept their parents
 
 **Cause.** A new worker found channels in the processes that have them. With both gone, the memory was gone.
 
-**A first cure.** A reader that exited on unread ring bytes while it had relatives waited up to a second for their recall. That was five of the six, but the reader can be killed too.
+**A first cure.** A reader that exited on unread ring bytes while it had relatives waited up to a second for their recall. That was five of the six, but the reader can be killed too. That wait has gone again.
 
 **Fix.** Each worker starts a keeper with `CLONE_VM`. It holds one descriptor and sleeps, so the worker's mappings outlive the worker. The successor finds it by its lock on the totals' file,
 looks through its mappings as through any process's, recalls the dead processes' rings from their heirs, starts its own keeper and kills the old one.

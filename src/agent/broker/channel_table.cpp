@@ -362,7 +362,10 @@ void ChannelTable::adopt_sealed(Party& party, to_broker::FoundSealed found) {
 }
 
 void ChannelTable::seal_all_of(const Party& party) {
-  ended_.erase(&party);
+  while (const auto entry = ended_.extract(&party)) {
+    if (party.has_died && party.vm.supplier == nullptr)
+      entry.mapped().channel->serve_heirs(party, entry.mapped().side);
+  }
   while (by_party_.contains(&party)) end(**by_party_.at(&party).channels.begin(), &party);
 }
 

@@ -90,7 +90,7 @@ void HeldChannel::adopt_sealed() {
   pool_.adopt();
   pool_.release();
   for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
-    add_lease({.is_live = true, .ends = {}});
+    add_lease(commons_.signer.read(memory(), id_, slot));
 }
 
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
@@ -274,6 +274,15 @@ std::vector<Pair> HeldChannel::seal() {
   if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
   commons_.sealing.begin(id_, file_, leases_.size(), std::move(sides));
   return std::exchange(waiting_, {});
+}
+
+void HeldChannel::serve_heirs(const Party& dead, int side) const {
+  if (!has_unread(side)) return;
+  std::vector<SlotEnd> readers;
+  for (const uint32_t slot : live_slots()) readers.push_back(end_of(slot, side));
+  std::erase_if(readers, [](const SlotEnd& end) { return !channel::has_unread(end.incoming()); });
+  commons_.local(to_local::BeginSeal{dead.session, KeptSlots(file_), std::move(readers), id_, side});
+  commons_.local(to_local::EndSeal{id_});
 }
 
 // Idle connections have no unread bytes, so their slots are read only now and then, for a lost wire::Recall.

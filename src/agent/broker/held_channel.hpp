@@ -86,6 +86,8 @@ class HeldChannel {
 
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
+  // For a side that has died since, with bytes unread. Its part of the seal is done again, for its heirs.
+  void serve_heirs(const Party& dead, int side) const;
 
   // Recalls each slot with a ring whose unread bytes nobody has read since the last call, or whose writer has
   // not acted on a seal.

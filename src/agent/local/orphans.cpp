@@ -38,7 +38,8 @@ class HeirSearch {
   void recall(const ChannelName& name, uint32_t dead, std::vector<SlotEnd> ends,
               std::shared_ptr<void> memory) {
     std::erase_if(ends, [](const SlotEnd& end) {
-      return end.cookie == kNoCookie || end.shared().run() == channel::Run::kNone;
+      return end.cookie == kNoCookie ||
+             (end.shared().run() == channel::Run::kNone && !channel::has_unread(end.incoming()));
     });
     const Clock::time_point began = Clock::now();
     if (ends.empty() || left_ <= Clock::duration()) return;

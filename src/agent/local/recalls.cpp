@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "agent/local/loans.hpp"
+#include "agent/local/refill.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/recall.hpp"
 
@@ -195,6 +196,7 @@ void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<Slo
     if (is_dead && found.run() == Run::kWriterRecalls)
       end.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
     settle(socket, end, Scope::kSlot, {});  // an heir waits a moment for its peer's bytes
+    refill_for_heirs(socket, end);
   };
   Residents candidates = heirs.get();
   std::set<pid_t> asked;

@@ -11,7 +11,6 @@
 #include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/arrival.hpp"
-#include "guest/socket/changing_hands.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/refill.hpp"
@@ -124,11 +123,6 @@ void after_fork_in_child() {
 
 void before_exit() {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
-  // A relative may want the ring's bytes, and a new agent finds a channel only in a living process.
-  Patience patience;
-  for_each_open_socket([&](Socket& socket) {
-    if (socket.holders.has_relatives() && has_unread_in_ring(socket)) give_to_kernel(socket, patience);
-  });
   {
     const Locked locked(process_lock);
     // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).

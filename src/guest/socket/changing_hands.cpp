@@ -69,12 +69,13 @@ void take_over_from_dead_holder(Socket& socket, const wire::RecallSocket& reques
   remove_lasting_marks(descriptor, wire::kRingsMark);
 }
 
-// Whether a relative may have a failed connection's last bytes, and would give them up (refill.hpp). One that
-// has become another program would not, and could not bear the signal. No FIN passes a ring's bytes.
-bool may_await_refill(int descriptor) {
+// Whether a relative's ring may have a failed connection's last bytes, which it or the agent would give up
+// (refill.hpp). One that has become another program would not, and could not bear the signal. No FIN passes a
+// ring's bytes.
+bool may_be_refilled(int descriptor) {
   return find_mark(descriptor, wire::kRingBytesMark) && tcp_state(descriptor) == TcpState::kClosed &&
          queued_bytes(descriptor, FIONREAD) == 0 && !fin_hides_errors(descriptor) &&
-         find_mark(descriptor, wire::kSettledHolderMark) && !find_mark(descriptor, wire::kHandedOnMark);
+         !find_mark(descriptor, wire::kHandedOnMark);
 }
 
 bool awaits_bytes(const Socket& socket) {
@@ -100,11 +101,12 @@ bool end_other_holders_rings(Socket& socket) {
   const wire::RecallSocket request{.cookie = cookie_of(descriptor)};
   bool has_agent = true;
   for (Patience patience(Patience::kForOwnRun);;) {
-    const bool awaits_refill = may_await_refill(descriptor);  // first, since a refill sets the next mark
+    const bool lacks_bytes = may_be_refilled(descriptor);  // first, since a refill sets the kRingsMark
+    const bool awaits_refill = lacks_bytes && find_mark(descriptor, wire::kSettledHolderMark);
     if (!awaits_refill && !find_mark(descriptor, wire::kRingsMark)) {
       // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
       const bool may_come = patience.spent() < kAgentsSearch && find_mark(descriptor, wire::kRingBytesMark) &&
-                            poll_now(descriptor, POLLIN) == 0;
+                            (lacks_bytes || poll_now(descriptor, POLLIN) == 0);
       if (may_come && patience.nap()) continue;
       break;
     }
@@ -140,9 +142,12 @@ bool join_holders(Socket& socket) {
   const bool is_marked = set_process_mark(descriptor, wire::kHolderMark);
   if (!end_other_holders_rings(socket)) return false;
   // The next to join may take this process for the one with the ring.
-  if (find_mark(descriptor, wire::kRingBytesMark) && !listen_for_rousing())
-    set_lasting_mark(descriptor, wire::kHandedOnMark);
-  set_process_mark(descriptor, wire::kSettledHolderMark);
+  const bool may_lack_bytes = find_mark(descriptor, wire::kRingBytesMark).has_value();
+  if (may_lack_bytes && !listen_for_rousing()) set_lasting_mark(descriptor, wire::kHandedOnMark);
+  // The agent's refill sets its mark and then looks for this one.
+  if (set_process_mark(descriptor, wire::kSettledHolderMark) && may_lack_bytes) {
+    while (find_mark(descriptor, wire::kRecallMark)) nap(kMillisecond);
+  }
   if (in_vfork_child(front::this_thread())) return true;  // whose marks are not its parent's
   learn_of_relatives_error(socket);
   const Locked locked(process_lock);

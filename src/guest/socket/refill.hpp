@@ -1,9 +1,4 @@
-// Moves a failed connection's last bytes from the ring into the reader's own socket, for a holder with no
-// ring.
-//
-// Nobody can recall a killed writer's bytes. But that connection is over, so its socket is free for another.
-// It dials a listener of the guest's, which sends those bytes and resets it. It is then closed as before, and
-// every holder reads the bytes and then the end. See journal/bugs/killed_writers_bytes_miss_next_holder.md.
+// The reader's own refill (protocol/wire/refill.hpp).
 #pragma once
 
 #include "guest/socket/socket.hpp"
