@@ -41,7 +41,8 @@ class HeirSearch {
   void recall(const ChannelName& name, uint32_t dead, std::vector<SlotEnd> ends,
               std::shared_ptr<void> memory) {
     std::erase_if(ends, [](const SlotEnd& end) {
-      return end.cookie == kNoCookie || end.shared().run() == channel::Run::kNone;
+      return end.cookie == kNoCookie ||
+             (end.shared().run() == channel::Run::kNone && !channel::has_unread(end.incoming()));
     });
     const Clock::time_point began = Clock::now();
     if (ends.empty() || left_ <= Clock::duration()) return;
@@ -129,6 +130,22 @@ Sealed seal_orphans(const Survey& found, const std::unordered_set<ino_t>& adopte
   if (sealed > 0) log::info("orphans_sealed", {{"channels", sealed}});
   if (!found.is_whole || !knows_all) return Sealed::kNotAll;
   return is_certain ? Sealed::kAll : Sealed::kUncertain;
+}
+
+void seal_kept(const Process& keeper, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer) {
+  HeirSearch search;
+  for (const Process::Memfd& memfd : keeper.memfds()) {
+    const auto name = adopted.contains(memfd.inode) ? std::nullopt : ChannelName::parse(memfd.name);
+    if (!name || name->layout_version != channel::kLayoutVersion) continue;
+    for (const uint32_t side : {0U, 1U}) {
+      if (!Process(name->pids[side]).is_ending()) continue;
+      const std::shared_ptr memory = map_foreign_memfd<channel::Channel>(keeper.open(memfd).get());
+      if (!memory) break;
+      // If it is sealed, that side may have died since.
+      is_sealed(*memory) ? search.recall(*name, side, ends_of(side, *name, *memory, signer), memory)
+                         : void(seal_channel(keeper, *name, memory, signer, search));
+    }
+  }
 }
 
 }  // namespace nearwire::agent
