@@ -96,13 +96,53 @@ Each search has 0.9 to 5.8 million states, and 14 planted bugs are found. Three 
 
 One guess was wrong. An acceptor that leaves its cell open does no harm, since the dialler then joins a sealed slot and leaves it.
 
-## Risks
+## Making it safe
 
-- **Sequence numbers are no secret from root in another VM.** They are a hash of the addresses, with one key for the whole kernel, plus a clock. Today the agent also checks that each VM owns its address.
-  Two sockets with the same numbers spoil their entry, which covers a birth. A reunion needs the addresses too: the ticket should have them, and the agent should approve each translated route once.
-- **A `getsockopt` program makes every `getsockopt` take its socket's lock.** The agent's main thread and the guest's upkeep assume that `SO_COOKIE` and its like never wait.
-- **Filters no longer see a connection's first bytes,** and a NAT helper on an unusual port sees none. The agent finds such helpers today.
-- A dialler that joins long after its birth may have missed a change of the network, and is then found only by the periodic probe.
+The first build had four known risks, and one of them gave a wrong result. Reading the code for their cures found four more faults.
+
+**The hook's lock.** A `getsockopt` program makes every `getsockopt` take its socket's lock, and a guest can hold that of its own bell. The agent's loop asked a bell for its domain, type and name.
+It now reads the protocol from the file's attribute `system.sockprotoname`, which takes no lock, and so does the process that closes a dead worker's descriptors. The name is read by a job, on a queue of the VM's own.
+The guest's upkeep also takes the lock now. A call on plain TCP would wait for the same lock, so that was left.
+
+**Sequence numbers are no secret from root in another VM.** They are a hash of the addresses, with one key for the whole kernel, plus a clock. Such a VM could push the true peer's entry out of the table, and then try numbers at leisure.
+
+| Option | Verdict |
+|---|---|
+| Addresses in the ticket, and the agent approves each translated route | The first plan. Service addresses are the main case, so every process would keep a table of approved routes, and every change of the network would void it |
+| A table that evicts nothing | Filling it keeps the true entry out just as well, and another vendor's program can switch off the callback that removes entries |
+| The sender's random flow hash, from the handshake's packet | tc and Open vSwitch clear it |
+| **Bind the acceptor at its handshake** to a dialler's entry that is under a second old | Built, in six lines. Neither end ever has another peer. A forger must have both numbers within that second, and a second socket with them spoils the entry |
+
+This is weaker than the offer's proof in one case. A VM of the same tenant that sees a handshake with another host, and already has a channel with the dialler, could answer to those numbers in time. It can read that connection's packets anyway.
+
+**Conntrack helpers on any port.** The test of a helper on an unusual port failed, because nothing looks a claimed connection up.
+
+| Option | Verdict |
+|---|---|
+| The sockops program reads the handshake's conntrack entry | TCP drops that from the packet first, and the host's is gone at the veth |
+| The agent examines the first connection to each port | It needs the table of approved routes again |
+| List the ports of the helpers' rules | A rule need not name a port |
+| **Offer everything where any rule may assign a helper** | Built. The agent reads nftables' helper objects and the `CT` targets of both iptables, at a process's first meeting and after each change. The finding stands until a reload, since a connection keeps its helper after the rule has gone |
+
+A host with such a rule has the offer's speed. A connection that is born within 200 ms of a first rule can have some bytes on rings before its channel is sealed. Helpers of tc and Open vSwitch are found only on their usual ports.
+
+**First bytes.** With `tcp.first_exchange`, a socket claims only once its ticket shows bytes both ways. Counting calls, as offers do, would let a request in many pieces through.
+
+**A dialler that joins late** has missed the probes that followed a change. Each mailbox has the time of the last change, and the ticket that of the handshake. A dialler that is older asks for a probe as it joins, unless it has just been acknowledged.
+To probe from the acceptor was rejected, since a firewall picks a lost connection up only from its dialler. An old socket that is retransmitting claims nothing, or its probe would seal the channel again and again.
+
+**A hidden slot.** The other side can clear a cell, and the agent then probes nothing there. So every 16th upkeep looks at the cell, and seals the slot if it is gone. A peer that restores the cell for each request still gets by, as one that toggles the seal always could.
+It can also forge a slot's ports, and so escape a later `agent tcp --port`.
+
+**The faults that reading found.**
+
+- The program left its length on a failed `getsockopt`, so `SO_PEERGROUPS` and `SO_PEERSEC` would have lost the length that comes with `ERANGE`, for every process on the machine.
+- Any user can `flock` a cgroup's folder, which would have kept the agent from starting. It now waits 2 s at most.
+- A successor took a process's name from its channels' file names. With a forged channel to itself, a guest could have passed for another process. All of a process's channels must now agree.
+- The closer's `getsockopt` had the same lock as the bell's.
+
+**The default is in the unit, and not in `agent.toml`.** Every fleet has edited that file, so dpkg would have kept the old one, and those hosts would have had offers with no levels. A running 0.5.0 also refuses a file with a new key.
+`nearwire tickets attach` runs beside `backstop attach`. The built-in default stays empty, so that an agent in a test never touches the machine's root cgroup. `ss` needs no cause for missing tickets, since such connections still get rings.
 
 ## Where it stands
 

@@ -9,6 +9,8 @@ But the agent's lookup sees only conntrack's default zone. With `ct zone set`, a
 
 **Fix.** For an offer on a port for which the kernel has a helper, the agent also searches the other zones. That walks the kernel's whole table, so it is done once for each such port in a batch of offers, and not at all in a namespace that tracks nothing.
 
-**What remains.** A helper is still missed if it is both in another zone and on an unusual port, or in a namespace that is neither a VM's nor the host's. List such ports in `tcp.ports`.
+A connection that takes its slot by a ticket is not looked up. So [the agent reads the rules](../birth.md#making-it-safe), and has every connection offered where one may assign a helper.
+
+**What remains.** A helper is still missed if it is both in another zone and on an unusual port, or in a namespace that is neither a VM's nor the host's. So is one on an unusual port that tc or Open vSwitch assigns. List such ports in `tcp.ports`.
 
 **Test.** `tests/bugs/networks/firewalls_helper_misses_ring_bytes.py`

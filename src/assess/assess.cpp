@@ -19,11 +19,10 @@ using Clock = std::chrono::steady_clock;
 // A connection that lives for less than this may close unseen.
 constexpr std::chrono::milliseconds kBetweenReadings{100};
 constexpr std::chrono::seconds kBetweenSearches{1};
-// About as much as a connection carries before the guest offers it.
+// A connection with fewer has too little to gain.
 constexpr uint64_t kWorthwhileSegments = 8;
-// A service whose connections end before they have paid for their rings stops offering them. One pays if it
-// lasts, or if it carries so many messages, with one more for each kBytesPerPoint. journal/forecast.md has
-// the measurements.
+// A connection pays for its rings if it lasts, or if it carries so many messages, with one more for each
+// kBytesPerPoint. journal/forecast.md has the measurements.
 constexpr double kLastingSeconds = 2;
 constexpr double kMessagesToPay = 60;
 constexpr double kBytesPerPoint = 16384;

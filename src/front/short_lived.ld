@@ -32,7 +32,6 @@ SECTIONS {
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_111add_trafficERNS0_6SocketEm.cold)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_111attentivelyIXadL_ZNS1_11with_socketIXadL_ZNS0_20receive_into_buffersERNS0_6SocketERKNS0_4CallEEELi0EEElS8_EEEElS8_)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_111end_processERKNS0_4CallE)
-    *(.text*._ZN8nearwire5guest12_GLOBAL__N_115points_to_offerERKNS0_6SocketE)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_115receive_buffersERNS0_6SocketERKNS0_4CallERNS1_7BuffersE)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_118unfollow_for_closeEi)
     *(.text*._ZN8nearwire5guest12_GLOBAL__N_121close_account_if_paidERNS0_6SocketE)

@@ -62,6 +62,20 @@ for line in sys.stdin:
     print(answer, flush=True)
 """
 
+# Writes and reads without waiting for the other end. With an address it dials.
+TICKER = """
+import contextlib, socket, sys, time
+if sys.argv[2:]:
+    connection = socket.create_connection((sys.argv[2], sys.argv[1]))
+else:
+    connection = socket.create_server(("", int(sys.argv[1]))).accept()[0]
+connection.setblocking(False)
+while not time.sleep(0.002):
+    with contextlib.suppress(BlockingIOError):
+        connection.send(b"x")
+        connection.recv(4096)
+"""
+
 
 class Client:
     def __init__(self, lab):
@@ -191,3 +205,17 @@ def test_a_dialler_that_joins_after_a_change_obeys_it(make_lab):
     time.sleep(1.5)  # the probes that follow a change are over
     wait_until(lambda: client.order("answer = is_answered(late)") == 0, "the rule to hold")
     client.await_rings("first")
+
+
+def test_a_blocked_connection_takes_no_slot_however_much_both_ends_write(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", TICKER, PORT)
+    lab.start("vm1", PYTHON, "-c", TICKER, PORT, lab.addr("vm0"))
+    wait_until(lambda: lab.totals()["shm_connections"] == 1, "rings")
+    lab.run("vm0", "iptables", "-A", "INPUT", "-p", "tcp", "-j", "DROP", plain=True)
+    wait_until(lambda: "blocked by the network" in lab.cli("ss", "vm1").stdout, "the verdict")
+    before = lab.totals()["paired_connections"]
+    time.sleep(4)
+    assert lab.totals()["paired_connections"] <= before + 1, "one may come before the first retransmission"
+    lab.run("vm0", "iptables", "-F", "INPUT", plain=True)
+    lab.wait_for_ring_traffic(120)

@@ -1,5 +1,7 @@
 #include "guest/socket/claims.hpp"
 
+#include <linux/tcp.h>
+
 #include "guest/link/meeting.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
@@ -30,6 +32,14 @@ bool is_in_first_exchange(const Ticket& ticket) {
   constexpr uint32_t kLongest = 64 << 10;
   return mailbox->keeps_first_exchange.load() != 0 && (ticket.sent == 0 || ticket.taken == 0) &&
          ticket.sent + ticket.taken < kLongest;
+}
+
+// A write succeeds even if the network has stopped carrying the connection. Its probe would then end the
+// whole channel again and again.
+bool is_retransmitting(const Socket& socket) {
+  tcp_info info{};
+  return socket.offering.is_old && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         info.tcpi_retransmits != 0;
 }
 
 void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
@@ -128,7 +138,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
   bool has_channel = false;
   for (Mapping* mapping = nullptr; (mapping = next_mapping_with(ticket.peers_name, mapping)) != nullptr;) {
     if (mapping->shared->is_closed()) continue;
-    has_channel = true;
+    if (!std::exchange(has_channel, true) && is_retransmitting(socket)) return Claim::kLater;
     if (taking.try_in(*mapping)) return Claim::kTaken;
     if (taking.is_refused()) return are_slots_held_off() ? Claim::kLater : Claim::kNeedsAgent;
   }
@@ -137,6 +147,13 @@ Claim claim(Socket& socket, bool deserves_channel) {
   if ((is_new_peer && note_stranger(ticket.peers_name)) || deserves_channel)
     ask_to_meet(ticket.peers_name, ticket.peers_netns, eager);
   return Claim::kLater;
+}
+
+bool is_slot_hidden(const Socket& socket) {
+  const channel::Channel& shared = *socket.mapping->shared;
+  return !socket.offering.needs_agent &&
+         (channel::Cell{shared.cell(socket.slot_index).load()}.desk(socket.side) == 0 ||
+          socket.slot_index >= channel::slots_ever_given(shared));
 }
 
 }  // namespace nearwire::guest

@@ -20,4 +20,7 @@ enum class Claim {
 // is not the first connection to that process.
 Claim claim(Socket& socket, bool deserves_channel);
 
+// The other side could hide the socket's slot from the agent, which would then never probe the connection.
+bool is_slot_hidden(const Socket& socket);
+
 }  // namespace nearwire::guest

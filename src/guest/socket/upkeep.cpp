@@ -8,6 +8,7 @@
 #include "guest/link/abandonment.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/claims.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -20,6 +21,8 @@
 
 namespace nearwire::guest {
 namespace {
+
+constexpr uint8_t kUpkeepsPerCheck = 16;
 
 // The kernel makes room for twice what is read in a round trip. Raising SO_RCVLOWAT has it do so with no
 // privilege, leaves its own tuning on, and respects a size that the program has chosen. A read in the kernel
@@ -137,6 +140,8 @@ bool keep_up(Socket& socket, TurnLock& held) {
   if (other.try_take()) {
     follow_traffic(socket, rough_time_of(now));
     look_for_map_now_and_then(socket, rough_time_of(now));
+    if (socket.flow.rerouting.upkeeps % kUpkeepsPerCheck == 0 && is_slot_hidden(socket))
+      seal_at_once(socket, *socket.slot.load());
     end_turn(socket, other);
   }
   return has_kernel_news(socket, now) || socket.news.load() != 0 || is_abandoned ||
