@@ -3,7 +3,8 @@
 //   mortal_end BOOK LANES [ADDRESS]    calls ADDRESS, or else answers, in so many lanes
 //
 // BOOK is a mapped file, so an end's record outlives it. A conversation's number decides all its sizes and
-// acts.
+// acts. As a rule each has processes of its own. If the book says `is_brief`, a process has one conversation
+// after another, so each finds a channel at its birth, and the acts come around its first calls.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/sock_diag.h>
@@ -24,13 +25,16 @@
 #include <cstring>
 #include <ctime>
 #include <string>
+#include <utility>
 
 namespace {
 
 constexpr int64_t kPeriod = 1'000'003;
 constexpr int64_t kMostAtOnce = 600'000;
-constexpr int64_t kStepsBetweenActs = 24;
 constexpr uint16_t kPort = 7500;
+// A caller's port tells its conversation's number.
+constexpr int64_t kFirstPort = 10'000;
+constexpr int64_t kPorts = 20'000;
 
 // Any other ending is an errno.
 enum Ending : int64_t { kClosed = -1, kEndOfFile = -2, kWrongByte = -3, kGaveUp = -4, kAborted = -5 };
@@ -60,7 +64,7 @@ struct End {
   int64_t is_reading;
   int64_t ending;
   int64_t step;
-  int64_t acted;         // the step of the last act
+  int64_t acted;         // the moment of the last act
   int64_t acts;          // a bit for each kind so far
   int64_t acts_on_ring;  // how many had bytes unread, and none of them in the kernel
   int64_t is_doomed;
@@ -73,12 +77,20 @@ struct Book {
   int64_t is_closed;
   int64_t seed;
   int64_t allowed_acts;
+  int64_t is_brief;
   unsigned char pattern[2 << 20];
   volatile End ends[1 << 18][2];
 };
 
 Book* book;
 const char* book_path;
+pid_t resident;  // the process that goes on to another conversation
+
+struct Over {};
+
+int64_t steps_between_acts() {
+  return book->is_brief != 0 ? 1 : 24;
+}
 
 void need(bool condition, const char* what) {
   if (!condition) perror(what), abort();
@@ -91,15 +103,16 @@ class Conversation {
 
   [[noreturn]] void go_on() {
     own_.has_begun = 1;
+    if (book->is_brief != 0 && own_.acted == 0) act(1);
     while (own_.step <= last_step()) take_step();
     if (side_ != closer()) {
       while (true) receive(1);
     }
-    const int64_t how = dice(own_.step, side_, 4) % 4;
+    const int64_t how = dice(own_.step, side_, 4) % (book->is_brief != 0 ? 128 : 4);
     if (how == 0) own_.ending = kClosed, _exit(0);
     if (how == 1 && may(kDieSoon)) die_within(150);
-    if (how == 2) shutdown(socket_, SHUT_WR);
-    close(socket_);
+    if (how % 4 == 2) shutdown(socket_, SHUT_WR);
+    close(std::exchange(socket_, -1));
     end(kClosed);
   }
 
@@ -110,7 +123,7 @@ class Conversation {
     mixed = (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9;
     return static_cast<int64_t>((mixed ^ mixed >> 32) >> 1);
   }
-  [[nodiscard]] int64_t last_step() const { return (1 + dice(0, 0, 1) % 4) * kStepsBetweenActs; }
+  [[nodiscard]] int64_t last_step() const { return (1 + dice(0, 0, 1) % 4) * steps_between_acts(); }
   [[nodiscard]] int closer() const { return static_cast<int>(dice(0, 0, 2) % 2); }
   static bool may(int64_t act) { return (book->allowed_acts >> act & 1) != 0; }
 
@@ -118,11 +131,16 @@ class Conversation {
   // has little room, so some conversations rehearse each burst.
   [[nodiscard]] int64_t size(int64_t step, int side) const {
     constexpr int64_t kSizes[] = {0, 0, 0, 0, 100, 5000, 60'000, 262'144, kMostAtOnce};
+    if (book->is_brief != 0) return brief_size(step, side);
     const bool rehearses = dice(0, 1, 1) % 3 == 0 && step % 3 == 0;
-    if (step == 0 || (step % kStepsBetweenActs != 0 && !rehearses)) return 1 + dice(step, side, 0) % 200;
-    step += (kStepsBetweenActs - step % kStepsBetweenActs) % kStepsBetweenActs;
+    if (step == 0 || (step % steps_between_acts() != 0 && !rehearses)) return 1 + dice(step, side, 0) % 200;
+    step += (steps_between_acts() - step % steps_between_acts()) % steps_between_acts();
     if (step == last_step() && side != closer()) return 0;
     return kSizes[dice(step, side, 0) % std::size(kSizes)];
+  }
+  [[nodiscard]] int64_t brief_size(int64_t step, int side) const {
+    constexpr int64_t kSizes[] = {0, 0, 0, 1, 31, 100, 100, 200, 5000, 60'000};
+    return step == last_step() && side != closer() ? 0 : kSizes[dice(step, side, 0) % std::size(kSizes)];
   }
   [[nodiscard]] int64_t total(int side) const {
     int64_t sum = 0;
@@ -135,7 +153,13 @@ class Conversation {
 
   [[noreturn]] void end(int64_t ending) {
     own_.ending = ending;
-    _exit(0);
+    leave();
+  }
+
+  [[noreturn]] void leave() const {
+    if (getpid() != resident || own_.is_doomed != 0) _exit(0);
+    close(socket_);
+    throw Over();
   }
 
   void take_step() {
@@ -146,7 +170,8 @@ class Conversation {
       pollfd wait{socket_, static_cast<short>(POLLOUT | (own_.got < to_get ? POLLIN : 0)), 0};
       if (poll(&wait, 1, -1) == 1 && (wait.revents & POLLIN) != 0) receive(to_get - own_.got);
     }
-    if (own_.step % kStepsBetweenActs == 0 && own_.acted < own_.step) act();
+    const int64_t moment = own_.step + 2 * book->is_brief;
+    if (own_.step % steps_between_acts() == 0 && own_.acted < moment) act(moment);
     while (own_.got < to_get) receive(to_get - own_.got);
     own_.step = own_.step + 1;
   }
@@ -216,18 +241,20 @@ class Conversation {
 
   void fork_and_leave(bool closes) const {
     if (fork() == 0) return;
-    if (closes) close(socket_);
-    _exit(0);
+    if (!closes) _exit(0);
+    if (getpid() != resident) close(socket_);
+    leave();
   }
 
   void lend_to_child() {
     const int64_t step = own_.step;
     if (const pid_t child = fork(); child != 0) {
       waitpid(child, nullptr, 0);
-      if (own_.ending != 0) _exit(0);
+      if (own_.ending != 0) leave();
       return;
     }
-    while (own_.step == step && own_.got < total(1 - side_)) receive(total(1 - side_) - own_.got);
+    while (may_read_ && own_.step == step && own_.got < total(1 - side_))
+      receive(total(1 - side_) - own_.got);
     _exit(0);
   }
 
@@ -248,7 +275,8 @@ class Conversation {
     *rights = {CMSG_LEN(sizeof socket_), SOL_SOCKET, SCM_RIGHTS};
     memcpy(CMSG_DATA(rights), &socket_, sizeof socket_);
     need(sendmsg(ends[0], &message, 0) == 1, "sendmsg");
-    _exit(0);
+    close(ends[0]), close(ends[1]);
+    leave();
   }
 
   // The heir goes on only if it knows where its parent stopped.
@@ -260,12 +288,15 @@ class Conversation {
     if (own_.is_reading != 0 || own_.sending != own_.sent) end(kGaveUp);
   }
 
-  void act() {
+  // Most brief conversations have no act, so that their processes live long enough to have a channel.
+  void act(int64_t moment) {
     constexpr useconds_t kRests[] = {0, 0, 300, 3000, 30'000};
-    own_.acted = own_.step;
-    usleep(kRests[dice(own_.step, side_, 6) % std::size(kRests)]);
-    const int64_t act = dice(own_.step, side_, 7) % kActs;
-    if (!may(act) || own_.is_doomed != 0) return;
+    own_.acted = moment;
+    may_read_ = book->is_brief == 0 || moment > 1;
+    const useconds_t rest = kRests[dice(moment, side_, 6) % std::size(kRests)];
+    if (rest != 0) usleep(book->is_brief != 0 ? rest / 100 : rest);
+    const int64_t act = dice(moment, side_, 7) % (book->is_brief != 0 ? 24 * kActs : kActs);
+    if (act >= kActs || !may(act) || own_.is_doomed != 0) return;
     own_.acts = own_.acts | 1 << act;
     own_.acts_on_ring = own_.acts_on_ring + (has_unread_in_ring() ? 1 : 0);
     if (act == kForkAndExit || act == kForkAndClose) fork_and_leave(act == kForkAndClose);
@@ -298,34 +329,65 @@ class Conversation {
   int64_t number_;
   int side_;
   volatile End& own_;
+  bool may_read_ = true;  // not before its first write, for which the peer may be waiting
 };
 
-[[noreturn]] void begin(int listener, const sockaddr_in& address, volatile int64_t& shared_number) {
-  const bool calls = listener < 0;
-  const int connection = calls ? socket(AF_INET, SOCK_STREAM, 0) : accept(listener, nullptr, nullptr);
-  int64_t number = calls ? __atomic_add_fetch(&book->count, 1, __ATOMIC_SEQ_CST) : 0;
-  if (calls) {
-    need(connect(connection, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0, "connect");
-    need(write(connection, &number, sizeof number) == sizeof number, "write");
-  } else {
-    need(recv(connection, &number, sizeof number, MSG_WAITALL) == sizeof number, "recv");
-    close(listener);
-  }
-  shared_number = number;
+int call(const sockaddr_in& address, int64_t number) {
+  const int connection = socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in own{AF_INET, htons(kFirstPort + number % kPorts), {}, {}};
   const int on = 1;
-  setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  Conversation(connection, number, calls ? 0 : 1).go_on();
+  setsockopt(connection, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  need(bind(connection, reinterpret_cast<const sockaddr*>(&own), sizeof own) == 0, "bind");
+  // An abort may come before the call has returned.
+  if (connect(connection, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0)
+    return connection;
+  book->ends[number][0].ending = errno;
+  _exit(0);
+}
+
+int answer(int listener, volatile int64_t& number) {
+  sockaddr_in caller{};
+  socklen_t size = sizeof caller;
+  const int connection = accept(listener, reinterpret_cast<sockaddr*>(&caller), &size);
+  need(connection >= 0, "accept");
+  const int64_t last = __atomic_load_n(&book->count, __ATOMIC_SEQ_CST);
+  number = last - (last + kPorts + kFirstPort - ntohs(caller.sin_port)) % kPorts;
+  return connection;
+}
+
+bool has_more(int listener) {
+  return listener >= 0 || (__atomic_load_n(&book->is_closed, __ATOMIC_SEQ_CST) == 0 &&
+                           __atomic_load_n(&book->count, __ATOMIC_SEQ_CST) < std::ssize(book->ends) - 1000);
+}
+
+void await_holders(const volatile int64_t& number, int listener) {
+  while (wait(nullptr) > 0) {
+  }
+  book->ends[number][listener < 0 ? 0 : 1].is_gone = 1;
+}
+
+[[noreturn]] void converse(int listener, const sockaddr_in& address, volatile int64_t& number) {
+  if (book->is_brief != 0) resident = getpid(), prctl(PR_SET_CHILD_SUBREAPER, 1);
+  while (has_more(listener)) try {
+      const bool calls = listener < 0;
+      if (calls) number = __atomic_add_fetch(&book->count, 1, __ATOMIC_SEQ_CST);
+      const int connection = calls ? call(address, number) : answer(listener, number);
+      const int on = 1;
+      setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+      Conversation(connection, number, calls ? 0 : 1).go_on();
+    } catch (Over) {
+      await_holders(number, listener);
+    }
+  _exit(0);
 }
 
 [[noreturn]] void run_lane(int listener, const sockaddr_in& address) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   auto& number = *static_cast<volatile int64_t*>(
       mmap(nullptr, sizeof(int64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
-  while (listener >= 0 || __atomic_load_n(&book->is_closed, __ATOMIC_SEQ_CST) == 0) {
-    if (fork() == 0) begin(listener, address, number);
-    while (wait(nullptr) > 0) {
-    }
-    book->ends[number][listener < 0 ? 0 : 1].is_gone = 1;
+  while (has_more(listener)) {
+    if (fork() == 0) converse(listener, address, number);
+    await_holders(number, listener);
   }
   _exit(0);
 }
@@ -339,7 +401,7 @@ int main(int count, char** words) {
   need(book != MAP_FAILED, book_path);
   if (count == 5) Conversation(atoi(words[2]), atoi(words[3]), atoi(words[4])).go_on();
   const sockaddr_in address{AF_INET, htons(kPort), {count == 4 ? inet_addr(words[3]) : INADDR_ANY}, {}};
-  const int listener = count == 4 ? -1 : socket(AF_INET, SOCK_STREAM, 0);
+  const int listener = count == 4 ? -1 : socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   need(count == 4 || (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
                       listen(listener, SOMAXCONN) == 0),
        "listen");

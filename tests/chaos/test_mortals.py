@@ -26,7 +26,7 @@ CHANGES = sum(1 << ACTS.index(act) for act in "exit close lend exec outside pass
 CLOSED, END_OF_FILE, WRONG_BYTE, GAVE_UP, ABORTED = -1, -2, -3, -4, -5
 RESETS = [errno.ECONNRESET, errno.EPIPE]
 AFTER_KILL = [*RESETS, errno.ENOTCONN]  # a next holder can get that in place of a killed writer's bytes
-HEAD, PATTERN = struct.Struct("4q"), 2 << 20
+HEAD, PATTERN = struct.Struct("5q"), 2 << 20
 PERIOD = 1_000_003
 End = collections.namedtuple(
     "End", "sent sending got is_reading ending step acted acts acts_on_ring is_doomed has_begun is_gone"
@@ -55,10 +55,10 @@ def breach(own, peer):
 
 
 class Book:
-    def __init__(self, file, acts):
+    def __init__(self, file, acts, is_brief):
         file.truncate(HEAD.size + PATTERN + (2 << 18) * END.size)
         self.path, self.memory = file.name, mmap.mmap(file.fileno(), 0)
-        HEAD.pack_into(self.memory, 0, 0, 0, SEED, sum(1 << ACTS.index(act) for act in acts))
+        HEAD.pack_into(self.memory, 0, 0, 0, SEED, sum(1 << ACTS.index(act) for act in acts), is_brief)
         self.memory.seek(HEAD.size)
         self.memory.write((random.Random(SEED).randbytes(PERIOD) * 3)[:PATTERN])
 
@@ -91,12 +91,20 @@ def freeze_agent(lab, dice):
     lab.cli("lab", "resume", host)
 
 
-FAULTS = [move_apart_and_together, kill_agent, freeze_agent]
+def drain_agent(lab, dice):
+    agent = "--state-dir", lab.state_folder(lab.host_of["vm0"])
+    lab.cli("agent", "drain", *agent, check=False)
+    time.sleep(dice.uniform(0, 0.1))
+    wait_until(lambda: lab.cli("agent", "undrain", *agent, check=False).returncode == 0, "the agent")
 
 
-def record(acts, faults, plain=False):
+FAULTS = [move_apart_and_together, kill_agent, freeze_agent, drain_agent]
+
+
+def record(acts, faults, plain=False, is_brief=False):
     with Lab(hosts=2, vms=2) as lab, tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        book, options = Book(file, acts), {"plain": plain, "env": {"NEARWIRE_EAGER": "1"}}
+        book = Book(file, acts, is_brief)
+        options = {"plain": plain, "env": {} if is_brief else {"NEARWIRE_EAGER": "1"}}
         lab.serve("vm1", 7500, TEST_BIN / "mortal_end", book.path, 2 * LANES, **options)
         callers = lab.start("vm0", TEST_BIN / "mortal_end", book.path, LANES, lab.addr("vm1"), **options)
         plain or wait_until(lambda: book.acts_on_rings() >= 20, "acts on unread ring bytes", 120)
@@ -158,11 +166,13 @@ def test_the_judge_finds_each_breach():
     assert breach(good, peer._replace(ending=errno.ECONNRESET, is_doomed=1))
 
 
-def test_plain_tcp_keeps_the_promises():
-    judge(record(ACTS, [move_apart_and_together], plain=True))
+@pytest.mark.parametrize("is_brief", [False, True], ids=["long", "brief"])
+def test_plain_tcp_keeps_the_promises(is_brief):
+    judge(record(ACTS, [move_apart_and_together], plain=True, is_brief=is_brief))
 
 
 @pytest.mark.parametrize("faults", [[], FAULTS], ids=["calm", "faults"])
 @pytest.mark.parametrize("acts", [ACTS[: -len(KILLS)], ACTS], ids=["living", "killed"])
-def test_rings_keep_the_promises(acts, faults):
-    judge(record(acts, faults))
+@pytest.mark.parametrize("is_brief", [False, True], ids=["long", "brief"])
+def test_rings_keep_the_promises(is_brief, acts, faults):
+    judge(record(acts, faults, is_brief=is_brief))
