@@ -123,7 +123,11 @@ class Conversation {
     mixed = (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9;
     return static_cast<int64_t>((mixed ^ mixed >> 32) >> 1);
   }
-  [[nodiscard]] int64_t last_step() const { return (1 + dice(0, 0, 1) % 4) * steps_between_acts(); }
+  // A process whose connections are all brief would soon keep them on TCP.
+  [[nodiscard]] bool is_filler() const { return book->is_brief != 0 && number_ % 8 == 0; }
+  [[nodiscard]] int64_t last_step() const {
+    return is_filler() ? 200 : (1 + dice(0, 0, 1) % 4) * steps_between_acts();
+  }
   [[nodiscard]] int closer() const { return static_cast<int>(dice(0, 0, 2) % 2); }
   static bool may(int64_t act) { return (book->allowed_acts >> act & 1) != 0; }
 
@@ -140,7 +144,8 @@ class Conversation {
   }
   [[nodiscard]] int64_t brief_size(int64_t step, int side) const {
     constexpr int64_t kSizes[] = {0, 0, 0, 1, 31, 100, 100, 200, 5000, 60'000};
-    return step == last_step() && side != closer() ? 0 : kSizes[dice(step, side, 0) % std::size(kSizes)];
+    if (step == last_step() && side != closer()) return 0;
+    return is_filler() ? 1 : kSizes[dice(step, side, 0) % std::size(kSizes)];
   }
   [[nodiscard]] int64_t total(int side) const {
     int64_t sum = 0;
@@ -171,7 +176,7 @@ class Conversation {
       if (poll(&wait, 1, -1) == 1 && (wait.revents & POLLIN) != 0) receive(to_get - own_.got);
     }
     const int64_t moment = own_.step + 2 * book->is_brief;
-    if (own_.step % steps_between_acts() == 0 && own_.acted < moment) act(moment);
+    if (own_.step % steps_between_acts() == 0 && own_.acted < moment && !is_filler()) act(moment);
     while (own_.got < to_get) receive(to_get - own_.got);
     own_.step = own_.step + 1;
   }
