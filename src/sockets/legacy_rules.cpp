@@ -73,7 +73,7 @@ template <typename Version, typename IsWanted, typename Visit>
 void read_tables(int netns, base::Descriptor& list, IsWanted is_wanted, Visit visit) {
   if (!list && access(Version::kModule, F_OK) != 0) return;
   if (!list) {
-    const base::NetnsVisit visit(netns);
+    const base::NetnsVisit inside(netns);
     list = base::Descriptor(base::check(open(Version::kList, O_RDONLY | O_CLOEXEC), "cannot list tables"));
   }
   std::array<char, 128> text{};

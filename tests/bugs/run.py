@@ -19,6 +19,7 @@ import headers
 SUPPORT = headers.HERE.parent / "support"
 sys.path.insert(0, str(SUPPORT))
 
+from cgroups import cgroup_with_tickets  # noqa: E402
 from emulator import run_on_debians_kernel  # noqa: E402
 from harness import BUILD, NEARWIRE, Process, raise_descriptor_limit, sole_use_of  # noqa: E402
 from releases import RELEASES, build_of  # noqa: E402
@@ -48,7 +49,15 @@ def variables_for(script, folder):
 
 
 def run_here(script, command, variables):
-    process = Process(command, env=os.environ | variables)
+    with cgroup_with_tickets() as group:
+        return run_in(group, script, command, variables)
+
+
+def run_in(group, script, command, variables):
+    def enter():
+        (group / "cgroup.procs").write_text("0")
+
+    process = Process(command, env=os.environ | variables, preexec_fn=enter)
     try:
         return process.wait(script.seconds)
     except subprocess.TimeoutExpired:
@@ -61,6 +70,7 @@ def run_here(script, command, variables):
 
 
 def run_emulated(script, command, variables):
+    command = ["sh", "-ec", '"$NEARWIRE" tickets attach; exec "$@"', "-", *command]
     if "backstop" in script.needs:
         attach = 'mount -t bpf bpf /sys/fs/bpf; "$NEARWIRE" backstop attach; exec "$@"'
         command = ["sh", "-c", attach, "-", *command]

@@ -1,5 +1,6 @@
 """The README's example and a crash, with loose timeouts. test_debian_kernel.py runs this under emulation."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -38,8 +39,9 @@ def test_the_services_commands_give_the_whole_machine_tickets(make_lab):
     lab.serve("vm0", 6379, "redis-server", "--protected-mode", "no", "--save", "")
     client = lab.start("vm1", PYTHON, "-c", WAITING_CLIENT, lab.addr("vm0"))
     lab.wait_for_ring_traffic(120)
-    maps = Path(f"/proc/{client.pid}/maps").read_text().splitlines()
-    assert programs() == 2 and all(":0:0 " not in line for line in maps if "nearwire-channel" in line), "claimed"
+    maps = Path(f"/proc/{client.pid}/maps").read_text()
+    assert programs() == 2
+    assert re.search(r"nearwire-channel\S*:[1-9]\d* ", maps), "a channel that ends in a name is claimed"
     lab.cli("agent", "drain")
     lab.cli("tickets", "detach")
     assert programs() == 0

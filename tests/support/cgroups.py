@@ -1,11 +1,13 @@
-"""A memory cgroup of a test's own."""
+"""Cgroups of a test's own."""
 
 import contextlib
 import os
+import secrets
 import subprocess
+import time
 from pathlib import Path
 
-from harness import skip_for_want_of, wait_until
+from harness import NEARWIRE, skip_for_want_of, wait_until
 
 
 @contextlib.contextmanager
@@ -30,3 +32,25 @@ def memory_cgroup(limit):
         yield group, f"memory.{usage_file}"
     finally:
         wait_until(lambda: subprocess.run(["rmdir", group]).returncode == 0, "the cgroup to be empty")
+
+
+@contextlib.contextmanager
+def cgroup_with_tickets():
+    """Yields its folder. Its processes have tickets, as all do on a host that has the package."""
+    mounts = [line.split() for line in Path("/proc/self/mounts").read_text(errors="replace").splitlines()]
+    root = next(Path(mount[1]) for mount in mounts if mount[2] == "cgroup2")
+    group = root / f"nearwire-tickets-{secrets.token_hex(4)}"
+    group.mkdir()
+    try:
+        subprocess.run([NEARWIRE, "tickets", "attach", "--cgroup", group], check=True)
+        yield group
+    finally:
+        (group / "cgroup.kill").write_text("1")
+        deadline = time.monotonic() + 10
+        # A process that is stuck in the kernel leaves the folder behind, and fails no test.
+        while group.exists() and time.monotonic() < deadline:
+            try:
+                for folder, _, _ in os.walk(group, topdown=False):
+                    os.rmdir(folder)
+            except OSError:
+                time.sleep(0.02)

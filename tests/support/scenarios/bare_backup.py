@@ -7,8 +7,8 @@ import subprocess
 
 from rig.two_vms import PYTHON, A, Host, verdict, within
 
-# Both ends send numbered lines, and check the other's. A second connection never pauses, and so brings the first
-# back to rings with no byte on TCP. While the file `wide` exists, each line has 4,000 bytes.
+# Both ends send numbered lines, and check the other's. A second connection never pauses, and so keeps the
+# session alive. While the file `wide` exists, each line has 4,000 bytes.
 END = """import os, select, socket, sys, time
 name, address = sys.argv[2:]; os.chdir(sys.argv[1])
 def note(key, text): os.symlink(str(text), name + ".new"); os.replace(name + ".new", f"{name}.{key}")
@@ -51,9 +51,9 @@ def talk(wide=False):
 
 
 def talk_on_rings(wide=False, least=60):
+    talk(wide)
     await_("a slot", ring_bytes)
     before = ring_bytes()
-    talk(wide)
     await_("bytes on both rings", lambda: [now > then + least for now, then in zip(ring_bytes(), before)] == [True] * 2)
     (folder / "hush").touch()
     await_("a pause", lambda: (noted("a.sent"), noted("b.sent")) == (noted("b.read"), noted("a.read")))
