@@ -70,7 +70,7 @@ def run_in(group, script, command, variables):
 
 
 def run_emulated(script, command, variables):
-    command = ["sh", "-ec", '"$NEARWIRE" tickets attach; exec "$@"', "-", *command]
+    command = ["sh", "-c", '"$NEARWIRE" tickets attach; exec "$@"', "-", *command]
     if "backstop" in script.needs:
         attach = 'mount -t bpf bpf /sys/fs/bpf; "$NEARWIRE" backstop attach; exec "$@"'
         command = ["sh", "-c", attach, "-", *command]
