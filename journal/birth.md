@@ -150,7 +150,7 @@ It can also forge a slot's ports, and so escape a later `agent tcp --port`.
 
 | Part | Files |
 |---|---|
-| The two programs, and their attachment | `src/sockets/tickets.*`, `src/protocol/wire/ticket.*`. The setting `cgroup` is empty by default, and the lab gives its own. `status` has `tickets_refusal`, and `doctor` the check `tickets` |
+| The two programs, and their attachment | `src/sockets/tickets.*`, `src/protocol/wire/ticket.*`. The service runs `nearwire tickets attach`, and the chart and the lab set `cgroup`. `status` has `tickets_refusal`, and `doctor` the check `tickets` |
 | The claim | `src/protocol/channel/claim.hpp`, `Cell` in `layout.hpp`, `src/guest/socket/claims.*` |
 | When a socket seeks a slot | `src/guest/socket/offers.cpp`. After 16 connections of one request in a row, a listener's next ones wait for their second request |
 | Meetings | `src/guest/link/meeting.*`, `src/agent/broker/meetings.*`, `wire::Meet` and `wire::Decline` |
@@ -191,36 +191,30 @@ A socket's first twelve calls also take the slow path now.
 
 ### Tests
 
-The whole suite has not run. Nothing has run under the sanitizers, through CRIU or between VMs under QEMU, and the manual has not been changed.
+The first run of the whole suite by claims had 11 failures in 1,134 tests, beside two of a stale build, and the emulated tests added three.
 
-| Result | Tests |
-|---|---|
-| Pass, by claims | `differential.cases`, `chaos`, `programs.holders`, `hand_back` and `reasons`, `guest.units`, `guest.birth`, `sockets.tickets`, `guest.offers`, `guest.many_peers`, `sockets.changing_hands`, `migration.totals`, `migration.sleepers`, `threads.pollers`, `waiting.rules`, `doctor`, `structure.layers`, and the two cases of `chaos.mortals` with faults |
-| Pass, before the hearing's rounds went | `programs.idle_child`, `passing`, `web`, `stores` and `peers` |
-| Pass, by offers | Ten suites of `tests/agent` |
-| Fails by design | `migration.reunion`. An idle connection now returns at its next use, and the test expects it unprompted. It needs a decision |
-| **Fails, a wrong result** | `test_a_firewalls_helper_gets_all_the_bytes` in `rerouting.here`. A connection with a NAT helper on an unusual port takes rings. See part 3 |
-| Fails | Five cases of `isolation`. Its mock guests offer without withdrawing their names, so their honest peers wait for a claim. No rogue has attacked a claimed channel yet |
-| Has not finished | `migration.stream`. One run ended after 863 migrations with "the hypervisor was killed", while its programs were being linked anew, which may be the cause. Its seed was 1436877484. Another was stopped after four minutes. With 150 migrations in place of 1,000 it passes |
-| Hung twice, and passed once | `migration.full_rings`. The first hang was traced: two ends that send single bytes in step get `EAGAIN` after some 180, in 1 to 2% of connections. That happens without tickets too. The second was not traced |
-| Pass on Debian's kernel, emulated | Six cases of `sockets.tickets`, with IPVS, which this machine's kernel lacks |
+| Cause | Tests | What was done |
+|---|---|---|
+| A wrong result | `rerouting.here`, with a helper on an unusual port | [Mended](#making-it-safe) |
+| A peer with no guest never signs, so its partner kept counting calls | `instructions.calls`, and two scripts of idle loops | Such a connection is offered in the end |
+| An idle connection returns at its next use, and no longer unprompted | `migration.reunion`, `new_hosts_firewall_drops_the_answer`, and three scripts of CRIU's backups | They use the connection first. Nothing promises rings to a connection that carries nothing |
+| The test waited for an offer, or for the probe that came with one | `isolation`, `agent_networks`, `agent_memory`, `probe_interrupts_hand_back` | Mock guests withdraw their names. Tests of offers have labs with no tickets. A new rogue scribbles on claimed channels |
 
-The tests of levels, paces and quiet connections went with their code. `guest.offers` now expects connections of ten requests on rings, and `Crowd` and `State` follow the new rules.
+About 300 scripts start their agents outside a lab, and so passed by offers alone. The runner now gives every script tickets, and the containers' tests give their agents a cgroup.
+The tests of levels, paces and quiet connections went with their code.
+
+An early run of `dense` had 11 failed requests against TCP's 2, during a deploy. One run with no deploy had none at peak.
 
 ### What is left
 
-Each part has its own files, apart from the last two.
-
 | Part | Files | Work |
 |---|---|---|
-| 1. The hook's lock | `agent/local/{mailbox,door,survey,sessions}.cpp`, `guest/socket/upkeep.cpp` | `is_bell` and the look at a bell's name call `getsockopt` on the main thread, which now takes a lock that the guest can hold. Move them to errands. **This must precede any default** |
-| 2. Addresses | `sockets/tickets.bpf.c`, `agent/broker/meetings.*` | The first risk above. Then have somebody else try to cross two connections. **This too must precede any default** |
-| 3. Obeying the network | `agent/broker/probing.*` | Probe a dialler that joins after a change, if no other connection stands for its route. A guest can hide a slot by clearing its cell, or forge its ports, so its peer's upkeep should check both. List the ports of all NAT helpers' rules. Add the setting that keeps a first exchange on TCP |
-| 4. Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
-| 5. Restores | `agent/local/{restored,packing}.*` | Write a restored socket's first numbers into its storage, by descriptor. The same goes for connections that are older than the programs |
-| 6. Operations | `packaging`, `src/cli`, `agent/reports`, `docs`, `CHANGELOG.md`, `src/assess` | Default to the root cgroup in the packaged file, detach at removal, and replace programs of another version. Give `ss` a cause for missing tickets. The manual, the forecast and `front/short_lived.ld` still describe levels and paces |
-| 7. Short connections | `guest/socket/{leaving,rerouting,offers}.cpp`, `guest/link/sleep.cpp` | Mend the two losses above, or keep blocking sockets on TCP for longer. A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
-| 8. Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
-| 9. The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*`, `tests/agent` | After 4 and 5, offers serve only QEMU. The tests that start agents outside a lab then need a cgroup. `Hold` can go, since the cell says the same |
+| Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
+| Restores | `agent/local/{restored,packing}.*` | A restored connection, or one that is older than the programs, is offered, and gets its rings as before. To claim, the agent would write its first numbers and its bond into its storage. That was not built: it needs the offer's proof anyway, and saves one pairing for each migration |
+| Short connections | `guest/socket/{leaving,rerouting,offers}.cpp`, `guest/link/sleep.cpp` | Mend the two losses above, or keep blocking sockets on TCP for longer. A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
+| Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
+| The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*` | None is safe yet. Offers serve QEMU, restores, sockets that have changed hands, hosts with conntrack helpers and hosts that refuse the programs |
+| The forecast | `src/assess` | It still counts a brief connection as gaining only from 60 messages on, which was measured with offers |
+| The agent's time | `agent/channels/pool.*`, `agent/local/network_watch.*` | It took 0.21 to 0.24 cores on `dense`, in one run. At peak, 28% of that was `madvise` on pools, about 13% probes, 6% reading ipsets and 4% counting joins |
 
 Issue 56's costs of forks, reloads, threads and draining have not been touched.
