@@ -82,7 +82,8 @@ void await_acceptors(int descriptor) {
 bool could_mislead_other_threads(int descriptor) {
   const Socket* socket = socket_at(descriptor);
   return *channel::single_threaded == 0 && socket != nullptr &&
-         (!is_kernels_alone(*socket) || socket->error.load() != 0 || socket->holders.has_relatives());
+         (!(is_kernels_alone(*socket) || socket->is_wound_down) || socket->error.load() != 0 ||
+          socket->holders.has_relatives());
 }
 
 // dup2 cannot park its descriptor, so it waits for the calls that may use that. Here it does so with no lock
@@ -176,6 +177,7 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   OtherFile::give_back_number(descriptor);
+  const Farewell farewell(descriptor);
   Socket* remaining = nullptr;
   {
     LateClose late;

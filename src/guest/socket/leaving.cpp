@@ -27,6 +27,7 @@ void seal_rings(Socket& socket) {
 }
 
 void tell_both_sides(Socket& socket) {
+  if (socket.is_wound_down) return;
   notify_both_sides(*socket.mapping, socket.slot_index, channel::Requests::kLeave);
 }
 
@@ -78,7 +79,7 @@ void leave_slot(Socket& socket) {
   }
   // A process that has let go of its host has removed the marks, and these would be a relative's.
   if (!pass_recalled(socket)) expect_true_edge(socket);  // since no watch can learn how far the ring had come
-  if (!socket.holders.is_idle()) remove_slot_marks(socket);
+  if (!socket.holders.is_idle() && !socket.is_wound_down) remove_slot_marks(socket);
   give_up_end(socket);
   let_go_of_slot(socket);
 }
@@ -114,6 +115,20 @@ void show_progress_to_holders(Socket& socket) {
   if (socket.holders.has_relatives())
     remove_lasting_marks(socket.descriptor,
                          has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kSlotMarks);
+}
+
+bool may_wind_down(const Socket& socket) {
+  return socket.is(State::kRing) && !socket.holders.may_be_shared() && !socket.mapping->joins_two_kernels;
+}
+
+// With both turns, once the rings are sealed. Most connections end with nothing unread. Their system calls
+// are then made here, so that none is made under process_lock, and nobody has a recall to hear of.
+void wind_down(Socket& socket) {
+  if (socket.is_wound_down || has_unread(incoming_of(socket)) || has_unread(socket.out.ring.ring()) ||
+      has_map_sent_in_run(socket) || end_run(socket) != Recall::kDone)
+    return;
+  remove_slot_marks(socket);
+  socket.is_wound_down = true;
 }
 
 // A segment or two leave at once, and so go before the reset.
@@ -156,9 +171,36 @@ void lock_and_end_rings(Socket& socket, Cause cause) {
   end_rings(socket, cause);
 }
 
+// A peer that has left has woken this side's threads, and needs no news.
 void lock_and_settle(Socket& socket) {
+  if (slot_is_spent(socket)) {
+    const TurnsIfFree turns(socket, 0);
+    if (turns && may_wind_down(socket) && slot_is_spent(socket) && peers_end(socket).has_left())
+      wind_down(socket);
+  }
   const Locked locked(process_lock);
   settle(socket);
+}
+
+Farewell::Farewell(int descriptor) {
+  File* file = word_at(descriptor).path() == Path::kRing ? acquire(File::Kind::kSocket, descriptor) : nullptr;
+  if (file == nullptr) return;
+  const OnExit released([file] { release(*file); });
+  auto& socket = static_cast<Socket&>(*file);
+  const TurnsIfFree turns(socket, 0);
+  if (!turns || !may_wind_down(socket) || socket.descriptor_count != 1 || socket.users.load() != 2) return;
+  stamp_end(socket);
+  seal_rings(socket);
+  wind_down(socket);
+  channel::Ring& outgoing = socket.out.ring.ring();
+  if (socket.is_wound_down &&
+      channel::announce(socket.mapping->their_doorbell(), socket.slot_index, outgoing) &&
+      (channel::find_sleepers(outgoing.sleeping, channel::Requests::kLeave) & channel::kSleepsOnFutex) != 0)
+    slept_on_ = &outgoing;
+}
+
+Farewell::~Farewell() {
+  if (slept_on_ != nullptr) wake_futex(*slept_on_);
 }
 
 void catch_up_on_end(Socket& socket) {

@@ -32,6 +32,19 @@ inline void begin_use(Socket& socket) {
   if (slot_is_spent(socket)) lock_and_settle(socket);
 }
 
+// Around the program's close of a descriptor. If that ends a connection whose rings are empty, the FIN is all
+// that its peer needs to hear. Only a thread that sleeps on its ring's futex is woken, and after the FIN.
+class Farewell {
+ public:
+  explicit Farewell(int descriptor);
+  ~Farewell();
+  Farewell(const Farewell&) = delete;
+  Farewell& operator=(const Farewell&) = delete;
+
+ private:
+  channel::Ring* slept_on_ = nullptr;
+};
+
 // Before a call that asks how the connection is.
 void catch_up_on_end(Socket& socket);
 // When a read has met a FIN or an error. On return, any error that a recall has met is held.

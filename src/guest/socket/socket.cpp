@@ -167,7 +167,7 @@ void drop_slot(Socket& socket) {
   socket.slot.store(nullptr);
   socket.in.tcp.forget();
   socket.out.tcp.forget();
-  socket.out.has_run = false;
+  socket.out.has_run = socket.is_wound_down = false;
   for (const Fact fact :
        {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kWasThawed, Fact::kHasAwaitedPeer})
     socket.forget(fact);

@@ -175,6 +175,7 @@ struct alignas(64) Socket : File {
   Holders holders;
   SocketIdentity identity;
   sockaddr_in6 own_name;
+  bool is_wound_down;      // in its slot, by `wind_down` (leaving.cpp). Under both turns
   bool is_surely_guarded;  // see guard.hpp. Under process_lock
   Atomic<uint64_t> guard;  // not 0 while the kernel's hook guards it. The hook reads it here
 
