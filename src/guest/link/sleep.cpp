@@ -190,22 +190,28 @@ channel::Ring* Company::dismiss_one() {
 }
 
 RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor,
-                     const Companions* companions)
-    : mapping_(mapping), ring_(incoming), news_(news), companions_(companions), began_at_(ticks_now()) {
-  is_heard_ = news.listen(descriptor, incoming);
+                     const Companions* companions, bool is_new)
+    : mapping_(mapping),
+      ring_(incoming),
+      news_(news),
+      descriptor_(descriptor),
+      companions_(companions),
+      began_at_(ticks_now()) {
   Thread& thread = front::this_thread();
   thread.waits.held.is_event_loop = false;
   thread.waits.held.epochs_of_bulk = 0;
   last_sleep_ = thread.waits.last_sleep;
+  const bool expects_long_sleep = last_sleep_ > to_ticks(kHearing / 2);
+  is_heard_ = is_new && !expects_long_sleep && !mapping.joins_two_kernels ? news.is_in_ear()
+                                                                          : news.listen(descriptor, incoming);
   if (mapping.joins_two_kernels) {
     if (is_heard_ || companions == nullptr) join();
     if (relayed_mappings.add(index_of(mapping))) BellSet::wake_all();
-  } else if (is_heard_ && (companions != nullptr || last_sleep_ > to_ticks(kHearing / 2) ||
-                           has_steady_lookout(began_at_))) {
+  } else if (is_heard_ && (companions != nullptr || expects_long_sleep || has_steady_lookout(began_at_))) {
     join();
   }
   if (companions != nullptr && company_ == nullptr) is_dismissed_.store(true);
-  if (lookout_named_at.load() == 0) hear_kernel_if_due(rough_now());
+  if (is_heard_ && lookout_named_at.load() == 0) hear_kernel_if_due(rough_now());
 }
 
 void RingSleep::join() {
@@ -331,6 +337,7 @@ bool RingSleep::sleep(Deadline& deadline) {
   was_woken_ = result == 0 || result == -EAGAIN;
   if (result != -ETIMEDOUT) return !signal_is_held();
   if (timeout == whole) return deadline.expire(), false;
+  is_heard_ = news_.listen(descriptor_, ring_);
   if (!is_heard_) return news_.set(), true;
   if (company_ == nullptr) join();
   hear_kernel_if_due(rough_now());

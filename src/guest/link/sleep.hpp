@@ -99,9 +99,10 @@ struct Company;
 // One sleep of one thread. With no lock held.
 class RingSleep {
  public:
-  // `companions` must be identified, and outlive it.
+  // `companions` must be identified, and outlive it. A socket that `is_new` may soon be closed, so it enters
+  // the ear only for a long sleep.
   RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor,
-            const Companions* companions = nullptr);
+            const Companions* companions, bool is_new = false);
   ~RingSleep();
   RingSleep(const RingSleep&) = delete;
   RingSleep& operator=(const RingSleep&) = delete;
@@ -144,6 +145,7 @@ class RingSleep {
   Mapping& mapping_;
   channel::Ring& ring_;
   KernelNews& news_;
+  const int& descriptor_;
   const Companions* companions_;
   bool is_heard_;          // the socket is in the ear
   bool was_woken_ = true;  // or has not slept

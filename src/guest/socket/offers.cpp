@@ -9,6 +9,7 @@
 #include "guest/link/meeting.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/claims.hpp"
+#include "guest/socket/guard.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
@@ -197,7 +198,10 @@ void seek_slot(Socket& socket) {
                                           (offering.traffic >= kPointsOfSecondRequest && has_met_anyone()));
   offering.needs_agent = outcome == Claim::kNeedsAgent || (outcome == Claim::kLater && offering.peer == 0 &&
                                                            offering.traffic >= kPointsForNamelessPeer);
-  if (outcome == Claim::kTaken) return note_slot(socket);
+  if (outcome == Claim::kTaken) {
+    if (!may_call_unseen) socket.kernel_news.note_upkeep(ticks_now());  // the ticket has shown as much
+    return note_slot(socket);
+  }
   if (!is_worth_agent) return;
   if (offering.needs_agent) return offer(socket);
   begin_session();  // in which the reason is seen

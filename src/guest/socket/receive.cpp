@@ -30,6 +30,10 @@ constexpr long kTryAgain = -10001;
 // Before the socket's turns have been free for a transition that must come first.
 constexpr int64_t kPause = 100 * kMicrosecond;
 
+// Until then the upkeep and a sleep's timer hear the kernel for a socket, which costs a short connection
+// less.
+constexpr uint32_t kReadsWithoutEar = 32;
+
 // POLLERR alone is as a rule for the error queue, which a read leaves alone. A SYN that was refused once puts
 // an entry there for life. Only IP_RECVERR gives a live connection an error that a read would return.
 bool is_news_for_read(int descriptor, uint32_t events) {
@@ -254,19 +258,20 @@ class Reception {
       return tail.written() != seen_ || !tail.open() || ring.tcp_sent.load() != taken_ + 1 ||
              socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
     };
+    const bool is_new = socket_.in.ring_calls < kReadsWithoutEar;
     begin_waiting();
     precedence_.note_awake();
     for (Spinner spinner(&deadline_, 1); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return end_with(interrupted(deadline_));
-      RingSleep sleep(mapping, ring, socket_.kernel_news, socket_.descriptor);
+      RingSleep sleep(mapping, ring, socket_.kernel_news, socket_.descriptor, nullptr, is_new);
       const bool is_in_time = sleep.until(deadline_, has_news);
       if (sleep.was_interrupted()) return end_with(interrupted(deadline_));
       if (!is_in_time) return end_with(-EAGAIN);
       if (!mapping.sealed()) precedence_.note_awake();  // a migration's seal would not have woken TCP
       has_heard_kernel_ = true;
     }
-    if (!has_heard_kernel_) hear_kernel_now_and_then();
+    if (!has_heard_kernel_ && !is_new) hear_kernel_now_and_then();
     return true;
   }
 

@@ -140,16 +140,19 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   await_acknowledgement_now_and_then(socket, may_sleep);
   const bool can_compare_times = tcp.bytes != 0 && !socket.mapping->joins_two_kernels;
   const int64_t now = can_compare_times ? milliseconds_by(CLOCK_REALTIME_COARSE) : 0;
-  const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
-  if (!queue) return false;
-  const bool adds_up = sequence_sent(*queue) == socket.flow.rerouting.sent_origin + tcp.bytes;
-  if (!adds_up || is_in_map(socket.descriptor)) return give_up_rings(socket);
-  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), queue->info, now))
+  tcp_info info{};
+  if (!get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
+      static_cast<TcpState>(info.tcpi_state) != TcpState::kEstablished || info.tcpi_unacked != 0 ||
+      info.tcpi_notsent_bytes != 0)
     return false;
+  const auto given = static_cast<uint32_t>(info.tcpi_bytes_acked);
+  if (given != socket.flow.rerouting.sent_origin + tcp.bytes || is_in_map(socket.descriptor))
+    return give_up_rings(socket);
+  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), info, now)) return false;
   const channel::Tail tail{socket.out.ring.ring().tail.load()};
-  if (queue->length != 0 || !tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
+  if (!tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
   socket.flow.rerouting.early_writes = 0;
-  return tcp.is_confirmed = begin_run(socket, sequence_sent(*queue));
+  return tcp.is_confirmed = begin_run(socket, given);
 }
 
 bool prove_run(Socket& socket) {
