@@ -4,6 +4,9 @@
 // first sequence numbers, and reads the other's. Address translation leaves those numbers alone, and the two
 // legs of a proxy do not share them. protocol/wire/ticket.h has the questions.
 //
+// Only a dialler that has signed is entered, and only its acceptor. So other connections cost next to
+// nothing.
+//
 // Root in another VM can work the numbers out in time, and make a socket that has them. So an acceptor is
 // bound at its handshake to the dialler that has just been entered, and neither ever has another peer.
 #include <linux/bpf.h>
@@ -137,9 +140,9 @@ int nearwire_greet1(struct bpf_sock_ops* event) {
   if (!is_new && (event->op != BPF_SOCK_OPS_STATE_CB || event->args[1] != BPF_TCP_CLOSE)) return 1;
   struct bpf_sock* socket = event->sk;
   if (!socket) return 1;
-  struct Stored* stored =
-      bpf_sk_storage_get(&nearwire_stored, socket, 0, is_new ? BPF_SK_STORAGE_GET_F_CREATE : 0);
-  if (!stored) return 1;
+  const int has_accepted = is_new && !has_dialled;
+  struct Stored* stored = has_accepted ? 0 : bpf_sk_storage_get(&nearwire_stored, socket, 0, 0);
+  if (!stored && !has_accepted) return 1;
   if (!is_new) {
     if (stored->has_firsts) bpf_map_delete_elem(&nearwire_ends, &stored->firsts);
     stored->has_firsts = 0;
@@ -148,20 +151,25 @@ int nearwire_greet1(struct bpf_sock_ops* event) {
   const struct bpf_tcp_sock* tcp = bpf_tcp_sock(socket);
   if (!tcp) return 1;
   // With Fast Open some bytes have moved already. Only a dialler counts its SYN.
-  stored->firsts = (struct Firsts){tcp->snd_una - *(const volatile __u64*)&tcp->bytes_acked + has_dialled,
-                                   tcp->rcv_nxt - *(const volatile __u64*)&tcp->bytes_received, has_dialled};
-  stored->has_firsts = 1;
-  stored->bond = bpf_ktime_get_coarse_ns();
-  if (!has_dialled) {
-    const struct Entry dialler = find_peer(&stored->firsts);
-    stored->bond = stored->bond < dialler.bond + LONGEST_HANDSHAKE ? dialler.cookie : 0;
+  const struct Firsts firsts = {tcp->snd_una - *(const volatile __u64*)&tcp->bytes_acked + has_dialled,
+                                tcp->rcv_nxt - *(const volatile __u64*)&tcp->bytes_received, has_dialled};
+  __u64 bond = bpf_ktime_get_coarse_ns();
+  if (has_accepted) {
+    const struct Entry dialler = find_peer(&firsts);
+    if (dialler.cookie == 0 || bond >= dialler.bond + LONGEST_HANDSHAKE) return 1;
+    bond = dialler.cookie;
+    stored = bpf_sk_storage_get(&nearwire_stored, socket, 0, BPF_SK_STORAGE_GET_F_CREATE);
   }
+  if (!stored) return 1;
+  stored->firsts = firsts;
+  stored->has_firsts = 1;
+  stored->bond = bond;
   bpf_sock_ops_cb_flags_set(event, event->bpf_sock_ops_cb_flags | BPF_SOCK_OPS_STATE_CB_FLAG);
-  enter(&stored->firsts, (struct Entry){bpf_get_socket_cookie(event),
-                                        stored->name,
-                                        bpf_get_netns_cookie(event),
-                                        stored->bond,
-                                        {socket->src_port, bpf_ntohs(socket->dst_port)}});
+  enter(&stored->firsts, (struct Entry){.cookie = bpf_get_socket_cookie(event),
+                                        .name = stored->name,
+                                        .netns = bpf_get_netns_cookie(event),
+                                        .bond = stored->bond,
+                                        .ports = {socket->src_port, bpf_ntohs(socket->dst_port)}});
   return 1;
 }
 
@@ -187,7 +195,7 @@ static __always_inline void describe(struct bpf_sock* handle, const struct bpf_t
                                      const struct Firsts* firsts, struct nearwire_ticket* ticket) {
   // The verifier allows no arithmetic on the handle itself.
   const struct sock* socket = 0;
-  bpf_probe_read_kernel(&socket, sizeof socket, &handle);
+  bpf_probe_read_kernel(&socket, sizeof(void*), &handle);
   const unsigned flags = BPF_CORE_READ(socket, sk_socket, file, f_flags);
   const __u32 copied = BPF_CORE_READ((const struct tcp_sock*)socket, copied_seq);
   ticket->is_plain = (flags & kAsync) == 0 && has_plain_options(socket);
@@ -202,11 +210,11 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
                                  __u64 name, struct nearwire_ticket* ticket) {
   const struct bpf_tcp_sock* tcp = bpf_tcp_sock(socket);
   if (!tcp || !stored->has_firsts || socket->state != BPF_TCP_ESTABLISHED) return;
-  const struct Entry own = {ticket->cookie,
-                            name,
-                            bpf_get_netns_cookie(call),
-                            stored->bond,
-                            {socket->src_port, bpf_ntohs(socket->dst_port)}};
+  const struct Entry own = {.cookie = ticket->cookie,
+                            .name = name,
+                            .netns = bpf_get_netns_cookie(call),
+                            .bond = stored->bond,
+                            .ports = {socket->src_port, bpf_ntohs(socket->dst_port)}};
   enter(&stored->firsts, own);
   if (name == TICKET_WITHDRAWN) return;
   struct Entry peer = find_peer(&stored->firsts);
@@ -245,6 +253,7 @@ int nearwire_reply1(struct bpf_sockopt* call) {
   if (!stored) return 1;
   if (signs) stored->name = BPF_CORE_READ((struct task_struct*)bpf_get_current_task(), mm, context.ctx_id);
   if (signs || withdraws) sign(call, socket, stored, signs ? stored->name : TICKET_WITHDRAWN, ticket);
+  if (!signs && stored->has_firsts && !stored->firsts.has_dialled) ticket->peers_cookie = stored->bond;
   ticket->name = stored->name;
   ticket->peers_name = stored->peers_name;
   *(volatile __s32*)&call->optlen = sizeof *ticket;

@@ -31,8 +31,12 @@ while True:
 # Each line is an order, and is answered with the number of segments of data that TCP carried for it. The
 # server takes its events in order, so an answer on `first` shows that it has accepted every earlier dial.
 CLIENT = """
-import os, socket, sys
-dial = lambda: socket.create_connection(sys.argv[1:3])
+import os, select, socket, sys
+epoll = select.epoll()
+def dial(is_watched=True):
+    connection = socket.create_connection(sys.argv[1:3])
+    is_watched and epoll.register(connection, select.EPOLLIN)
+    return connection
 def ask(connection, requests):
     segments = lambda: connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
     total = lambda: sum(memoryview(segments()).cast("I"))
@@ -47,8 +51,8 @@ def dial_ahead(count):
         pool.append(dial())
         ask(first, 3)
     return pool
-def use_at_once(requests):
-    with dial() as connection:
+def use_at_once(requests, is_watched=True):
+    with dial(is_watched) as connection:
         return ask(connection, requests)
 def is_answered(connection):
     try:
@@ -109,9 +113,10 @@ def test_a_connection_that_is_dialled_ahead_sends_nothing_over_tcp(lab):
     assert status_of(lab)["offers"] == 0
 
 
-def test_connections_that_are_used_at_once_have_one_exchange_on_tcp(lab):
+@pytest.mark.parametrize("use", ["10", "30, is_watched=False"], ids=["event_loop", "blocking"])
+def test_connections_that_are_used_at_once_have_one_exchange_on_tcp(lab, use):
     client = Client(lab)
-    assert client.order("answer = sum(use_at_once(10) for _ in range(1000))") <= 3 * 1000
+    assert client.order(f"answer = sum(use_at_once({use}) for _ in range(1000))") <= 3 * 1000
     assert status_of(lab)["channels"] == 1, "slots are used again"
 
 
@@ -155,13 +160,15 @@ def test_a_stale_view_gets_no_rings_and_a_reunion_does(lab):
     client.await_rings("pool[7]")
 
 
-def test_connections_of_one_request_stop_taking_slots(lab):
+@pytest.mark.parametrize("use", ["2", "10, is_watched=False"], ids=["event_loop", "blocking"])
+def test_connections_that_are_too_short_stop_taking_slots(lab, use):
     client = Client(lab)
     before = lab.totals()["paired_connections"]
-    client.order("answer = sum(ask(dial_ahead(1)[0], 1) for _ in range(300))")
-    assert lab.totals()["paired_connections"] - before < 40
-    client.use_new_pool(1)
-    assert client.use_new_pool(20) == 0
+    client.order(f"answer = sum(use_at_once({use}) for _ in range(600)); lasting = dial()")
+    assert lab.totals()["paired_connections"] - before < 80
+    client.await_rings("lasting")
+    client.order("kept = []; answer = 0")
+    wait_until(lambda: client.order("kept += dial_ahead(1); answer = ask(kept[-1], 2)") == 0, "claims again")
 
 
 @pytest.mark.parametrize("switch", [["--port", PORT], ["--vm", "vm0"]], ids=["port", "vm"])

@@ -38,13 +38,37 @@ def ask(lab, lengths):
     lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, *lengths)
 
 
-def test_connections_of_ten_requests_use_rings_and_so_does_a_long_one(make_lab):
+def test_connections_of_thirty_requests_use_rings_and_so_does_a_long_one(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, 0)
     with lab.on_rings(share=0.6):
-        ask(lab, [10] * 200)
+        ask(lab, [30] * 100)
     with lab.on_rings():
         ask(lab, [3000])
+
+
+FORKING_SERVER = """
+import os, signal, socket, sys
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+listener = socket.create_server(("", int(sys.argv[1])))
+while True:
+    with listener.accept()[0] as connection:
+        if os.fork() == 0:
+            while request := connection.recv(100):
+                connection.send(request)
+            os._exit(0)
+"""
+
+
+def test_a_forking_servers_later_children_take_rings_only_for_long_connections(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", FORKING_SERVER, PORT)
+    ask(lab, [30] * 40)
+    before = lab.totals()["paired_connections"]
+    ask(lab, [30] * 40)
+    assert lab.totals()["paired_connections"] == before
+    with lab.on_rings(share=0.5):
+        ask(lab, [8000])
 
 
 @pytest.mark.parametrize("empty_reads", [0, 1, 2, 6])

@@ -26,7 +26,7 @@ def programs_on(cgroup):
     return sorted(program["name"] for program in json.loads(listed))
 
 
-@pytest.mark.parametrize("case", [*NETWORKS, "names", "counts", "options", "other_questions"])
+@pytest.mark.parametrize("case", [*NETWORKS, "names", "unsigned", "counts", "options", "other_questions"])
 def test_a_ticket_is_true(one_lab, case):
     one_lab.run("vm0", PYTHON, CASES, case, plain=True)
 

@@ -75,7 +75,7 @@ def ask(end, question=SIGN):
 
 
 def connect(dialler, address, listener):
-    dialler.connect(address)
+    ask(dialler), dialler.connect(address)
     return dialler, listener.accept()[0]
 
 
@@ -150,12 +150,12 @@ def deferred():
 
     def accept_after(seconds):
         dialler, began = client.socket(), time.monotonic()
-        dialler.connect(("10.0.1.2", 80))
+        ask(dialler), dialler.connect(("10.0.1.2", 80))
         time.sleep(seconds)
         dialler.send(b"first")
         return dialler, listener.accept()[0], time.monotonic() - began
 
-    assert [ask(end).peers_cookie for end in accept_after(1.1)[:2] * 2] == [0] * 4, "it came too late to be sure"
+    assert [ask(end).peers_cookie for end in accept_after(1.1)[:2] * 2] == [0] * 4, "too late to be sure"
     while (soon := accept_after(0))[2] > 0.9:
         pass
     expect_pairs([soon[:2]])
@@ -181,6 +181,17 @@ def names():
     acceptor.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     acceptor.close()
     assert ask(dialler).peers_cookie == 0
+
+
+def unsigned():
+    client, server = two()
+    listener, dialler = server.listen(("10.0.1.2", 80)), client.socket()
+    dialler.connect(("10.0.1.2", 80))
+    acceptor = listener.accept()[0]
+    assert len(acceptor.getsockopt(socket.SOL_SOCKET, SO_COOKIE, LOOK)) == 8, "it has no storage"
+    assert [ask(end).peers_cookie for end in (dialler, acceptor) * 2] == [0] * 4
+    dialler, acceptor = connect(client.socket(), ("10.0.1.2", 80), listener)
+    assert ask(acceptor, LOOK).peers_cookie == ask(dialler).cookie
 
 
 def counts():

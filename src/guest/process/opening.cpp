@@ -51,17 +51,21 @@ void follow_new_socket(long descriptor, Holders::Start start, const Socket* list
   front::catch_all_calls();
   examine_earlier_files(descriptor);
   // Before the lock, which every thread that connects or closes needs.
-  // A dialler signs at once, so that its acceptor finds its name.
+  // Only a connection whose dialler has signed before the handshake gets tickets.
   const auto number = static_cast<int>(descriptor);
-  const uint64_t cookie = !may_follow_descriptors() ? 0
-                          : start == Holders::Start::kMadeToDial
-                              ? ask_for_ticket(number, wire::Question::kSign).cookie
-                              : cookie_of(number);
+  const bool dials = start == Holders::Start::kMadeToDial;
+  const wire::Ticket ticket = !may_follow_descriptors() ? wire::Ticket{}
+                              : !dials                  ? ask_for_ticket(number, wire::Question::kLook)
+                              : wants_ticket()          ? ask_for_ticket(number, wire::Question::kSign)
+                                                        : wire::Ticket{.cookie = cookie_of(number)};
   const Locked locked(process_lock);
-  Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, start);
-  if (socket == nullptr || listener == nullptr) return;
-  if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
-  note_listener(*socket, *listener);
+  Socket* socket = follow_socket(number, ticket.cookie, start);
+  if (socket == nullptr) return;
+  if (listener != nullptr) {
+    if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
+    note_listener(*socket, *listener);
+  }
+  note_opening(*socket, (dials ? ticket.name : ticket.peers_cookie) != 0);
 }
 
 void offer_if_eager(long descriptor) {
@@ -277,7 +281,7 @@ Socket* adopt_socket(int descriptor) {
     learn_own_name(*socket, descriptor);
     if ((poll_now(descriptor, 0) & POLLERR) == 0) learn_of_relatives_error(*socket);
   }
-  if (state != kListening) return socket;
+  if (state != kListening) return note_opening(*socket, false), socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
   return socket;

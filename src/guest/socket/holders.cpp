@@ -164,6 +164,11 @@ long Holders::close_duplicate(const Call& call, int remaining) {
   return result;
 }
 
+bool forks_often() {
+  constexpr uint32_t kMany = 32;
+  return children.load() > 2 * kMany;
+}
+
 void child_is_starting() {
   children.fetch_add(1);
   ++slots_held_off;

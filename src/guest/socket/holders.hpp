@@ -113,6 +113,9 @@ class Holders {
   bool is_idle_;
 };
 
+// Whether this process, or its parent before its birth, has started many children. Needs no lock.
+bool forks_often();
+
 // The rest need process_lock.
 
 // Has `note_restore` called wherever that is due (process/identity.hpp).

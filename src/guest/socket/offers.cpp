@@ -47,12 +47,39 @@ constexpr size_t kBytesPerPoint = 16384;
 constexpr uint32_t kPointsOfSecondRequest = 3;
 // A connection with this many is worth a word to the agent.
 constexpr uint32_t kPointsForAgent = 6;
+// What pays for that, and for a claim. A thread that sleeps for one socket saves less with each call. The
+// measurements are in journal/short-connections.md.
+constexpr uint32_t kPointsToRepayAgent = 64;
+constexpr uint32_t kPointsToRepayClaim = 13;
+constexpr uint32_t kPointsToRepayBlockingClaim = 40;
 // A peer that has not signed by then has no guest, or makes no calls. An offer waits for it at no cost.
 constexpr uint32_t kPointsForNamelessPeer = 1536;
 // So many calls are slow after each new reason to seek a slot. Ever fewer of the later ones are.
 constexpr uint8_t kFirstSlowCalls = 12;
-// After so many connections of one request in a row, a listener's next ones wait for their second.
-constexpr uint8_t kBriefRun = 16;
+
+// What the process has learnt from connections that closed within a second. Each lesson is soon forgotten.
+class Lesson {
+ public:
+  [[nodiscard]] uint32_t get() const {
+    return value_.load() != 0 && rough_now() < until_.load() ? value_.load() : 0;
+  }
+  void set(uint32_t value, int64_t until) { value_.store_release(value), until_.store_release(until); }
+
+ private:
+  Atomic<uint32_t> value_;
+  Atomic<int64_t> until_;
+};
+
+// By how many points those that it dialled have fallen short of paying for a claim.
+constinit Lesson shortfall{};
+constexpr int64_t kMostShortfall = 1024;
+// Each that troubled the agent in vain doubles the traffic that the next one needs for that.
+constinit Lesson level{};
+constexpr uint32_t kHighestLevel = 8;
+
+uint32_t points_for_agent(const Socket& socket) {
+  return kPointsForAgent << (socket.offering.cookie != 0 ? 0 : level.get());
+}
 
 // How many have been made since the last slow call.
 uint32_t take_direct_calls(Socket& socket) {
@@ -66,7 +93,7 @@ void add_traffic(Offering& offering, uint64_t points) {
 
 void seek_again(Socket& socket) {
   socket.offering.slow_calls = 0;
-  socket.offering.has_asked = false;
+  socket.offering.has_asked = socket.offering.needs_agent = false;
   socket.offering.direct_calls = socket.direct_calls_left = 0;
 }
 
@@ -77,24 +104,23 @@ void seek_afresh(Socket& socket) {
   socket.offering.traffic = 0;
 }
 
-Offering* listener_of(const Socket& socket) {
-  Socket* listener = sockets.at(socket.offering.listener - 1);
-  return listener != nullptr ? &listener->offering : nullptr;
-}
-
 // A session begins with the first write, so that the agent can count the process's bytes. But it costs more
 // than a short connection does.
 bool wants_session(const Socket& socket) {
   return !socket.holders.was_ever_shared() && session_is_due();
 }
 
-// A program that was given its connection may end with it. So it calls the agent only once such connections
-// have been busy, as a worker's soon are.
+// A program that was given its connection may end with it, and so may one of a server's many children. So it
+// calls the agent only once such connections have been busy, as a worker's soon are.
+bool may_end_with(const Socket& socket) {
+  return (socket.holders.has_changed_hands() || (socket.holders.was_ever_shared() && forks_often())) &&
+         !has_agent() && !eager;
+}
+
 bool is_busy_with_given_sockets(const Socket& socket, uint64_t points) {
   constexpr uint64_t kBusy = 1024;
   static constinit Atomic<uint64_t> given_traffic;
-  return socket.holders.has_changed_hands() && session_is_due() &&
-         given_traffic.fetch_add(points) + points >= kBusy;
+  return may_end_with(socket) && session_is_due() && given_traffic.fetch_add(points) + points >= kBusy;
 }
 
 bool is_nonblocking(const Socket& socket) {
@@ -108,8 +134,8 @@ bool wants_slot(const Socket& socket) {
 }
 
 bool may_seek(const Socket& socket) {
-  return socket.is(State::kFresh) && wants_slot(socket) &&
-         (eager || has_agent() || !socket.holders.has_changed_hands()) &&
+  return socket.is(State::kFresh) && wants_slot(socket) && !may_end_with(socket) &&
+         (eager || !socket.offering.needs_agent || socket.offering.traffic >= points_for_agent(socket)) &&
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }
 
@@ -192,16 +218,21 @@ void note_slot(Socket& socket) {
 void seek_slot(Socket& socket) {
   if (!may_seek(socket)) return;
   Offering& offering = socket.offering;
-  const bool is_worth_agent = eager || offering.traffic >= kPointsForAgent;
+  const bool is_worth_agent = eager || offering.traffic >= points_for_agent(socket);
   const bool has_had_slot = offering.cookie != 0;
-  const Claim outcome = claim(socket, is_worth_agent || has_had_slot ||
-                                          (offering.traffic >= kPointsOfSecondRequest && has_met_anyone()));
+  const bool deserves_channel =
+      is_worth_agent || has_had_slot ||
+      (offering.traffic >= kPointsOfSecondRequest && has_met_anyone() && level.get() == 0);
+  const Claim outcome = claim(socket, deserves_channel);
   offering.needs_agent = outcome == Claim::kNeedsAgent || (outcome == Claim::kLater && offering.peer == 0 &&
                                                            offering.traffic >= kPointsForNamelessPeer);
   if (outcome == Claim::kTaken) {
     if (!may_call_unseen) socket.kernel_news.note_upkeep(ticks_now());  // the ticket has shown as much
     return note_slot(socket);
   }
+  if (!has_had_slot && offering.next_level == 0 &&
+      (offering.needs_agent ? is_worth_agent : deserves_channel && offering.peer != 0))
+    offering.next_level = std::min(level.get() + 1, kHighestLevel);
   if (!is_worth_agent) return;
   if (offering.needs_agent) return offer(socket);
   begin_session();  // in which the reason is seen
@@ -285,6 +316,7 @@ void await_room_for_burst(Mapping& mapping) {
 void allow_direct_calls(Socket& socket) {
   constexpr uint32_t kWithNothingToDo = 1024;
   constexpr uint32_t kBetweenLooks = 7;
+  constexpr uint32_t kBeforeAgent = 15;
   constexpr uint8_t kMostBetweenLooks = 63;
   if (socket.path != Path::kDirect || socket.error.load() != 0) return;
   Offering& offering = socket.offering;
@@ -296,9 +328,14 @@ void allow_direct_calls(Socket& socket) {
     // If this call moved no bytes, it has sought nothing. A loop that always finds its socket empty at the
     // slow call must not be missed.
     const bool is_due = !has_tried && offering.traffic >= kPointsOfSecondRequest && may_seek(socket);
-    calls = offering.slow_calls <= kFirstSlowCalls || is_due || wants_session(socket) ? 0
-            : offering.needs_agent                                                    ? kBetweenLooks
-                                                                                      : offering.slow_calls;
+    const uint32_t wanted = may_end_with(socket)   ? UINT32_MAX
+                            : offering.needs_agent ? points_for_agent(socket)
+                                                   : 0;
+    calls = is_due || wants_session(socket)          ? 0
+            : wanted > offering.traffic              ? std::min(wanted - offering.traffic - 1, kBeforeAgent)
+            : offering.slow_calls <= kFirstSlowCalls ? 0
+            : offering.needs_agent                   ? kBetweenLooks
+                                                     : offering.slow_calls;
   }
   if (eager && !offering.was_awaited) calls = 0;
   if (calls != 0) offering.is_old = true;
@@ -306,8 +343,18 @@ void allow_direct_calls(Socket& socket) {
   socket.direct_calls_left = static_cast<int32_t>(calls);
 }
 
+bool wants_ticket() {
+  return eager || shortfall.get() < kMostShortfall / 2;
+}
+
+void note_opening(Socket& socket, bool may_claim) {
+  socket.offering.opened_at = rough_now();
+  socket.offering.needs_agent = !may_claim && !eager;
+  if (!may_claim || (!socket.holders.dials() && forks_often() && !has_agent())) allow_direct_calls(socket);
+}
+
 void note_listener(Socket& socket, const Socket& listener) {
-  socket.offering.listener = listener.index() + 1;
+  socket.offering.was_accepted = true;
   socket.options.receive_timeout_is_past = listener.options.receive_timeout_is_past;
   socket.options.send_timeout_is_past = listener.options.send_timeout_is_past;
 }
@@ -319,9 +366,8 @@ void note_foreign_epoll_set() {
 // A dialler has nothing to join before its acceptor has run, and needs no ring for a reply that has come.
 void seek_slot_ahead(Socket& socket, Ahead ahead) {
   Offering& offering = socket.offering;
-  const Offering* listener = listener_of(socket);
-  const bool is_useful = listener != nullptr        ? listener->brief_run < kBriefRun && !offering.has_asked
-                         : ahead == Ahead::kOfWrite ? offering.traffic == 0 || offering.tcp_reads != 0
+  const bool is_useful = offering.was_accepted      ? !offering.has_asked
+                         : ahead == Ahead::kOfWrite ? offering.traffic == 0 || offering.has_read_tcp
                                                     : ahead == Ahead::kOfRead && offering.traffic == 0;
   if (!is_useful || !may_seek(socket)) return;
   offering.has_asked = true;
@@ -335,9 +381,7 @@ void seek_slot_ahead(Socket& socket, Ahead ahead) {
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
-  if (!sent && offering.tcp_reads < 2 && ++offering.tcp_reads == 2) {
-    if (Offering* listener = listener_of(socket)) listener->brief_run = 0;
-  }
+  if (!sent) offering.has_read_tcp = true;
   if (socket.is(State::kRing)) return count_call_without_dialler(socket);
   // This call stands for the direct ones before it.
   const uint64_t points = (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint);
@@ -383,7 +427,7 @@ void accept_channel(uint64_t name) {
   for (Socket& socket : sockets) {
     if (socket.offering.peer != name || !socket.is(State::kFresh) || socket.holders.is_idle()) continue;
     seek_again(socket);
-    if (eager || (!socket.offering.is_old && socket.offering.listener != 0)) seek_slot_for_both(socket);
+    if (eager || (!socket.offering.is_old && socket.offering.was_accepted)) seek_slot_for_both(socket);
   }
 }
 
@@ -446,10 +490,22 @@ void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
 }
 
 void judge_offer(Socket& socket) {
-  Offering* listener = listener_of(socket);
-  const uint32_t reads = socket.offering.tcp_reads + std::min(socket.in.ring_calls, 2U);
-  if (listener != nullptr && reads != 0)
-    listener->brief_run = reads > 1 ? 0 : std::min<uint8_t>(listener->brief_run + 1, kBriefRun);
+  constexpr uint32_t kPointsOfFirstExchange = 2;  // which leaving the slot has taken from its traffic
+  Offering& offering = socket.offering;
+  const uint64_t on_rings = uint64_t{socket.in.ring_calls} + socket.out.ring_calls +
+                            (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
+  const uint64_t points =
+      offering.traffic + take_direct_calls(socket) + on_rings + (on_rings != 0 ? kPointsOfFirstExchange : 0);
+  const int64_t now = rough_now();
+  const bool was_brief = now - offering.opened_at < kSecond;
+  if (was_brief && on_rings < kPointsToRepayAgent && offering.next_level > level.get())
+    level.set(offering.next_level, now + 10 * kSecond);
+  if (!socket.holders.dials() || points == 0) return;
+  const int64_t cost = !was_brief           ? 0
+                       : offering.lane != 0 ? kPointsToRepayClaim
+                                            : kPointsToRepayBlockingClaim;
+  shortfall.set(std::clamp<int64_t>(shortfall.get() + cost - static_cast<int64_t>(points), 0, kMostShortfall),
+                now + kSecond);
 }
 
 void note_leaving(Socket& socket) {

@@ -1,6 +1,10 @@
 // When a connection seeks a slot, and what becomes of that. It takes one by its ticket if it can
 // (claims.hpp), and is otherwise offered to the agent.
 //
+// Connections that close within a second teach their process two things. While those that it dials are too
+// short to pay for a claim, it signs none, and they then have no ticket at either end. And each that troubles
+// the agent in vain doubles the traffic that the next one needs for that.
+//
 // A new connection seeks one ahead of its first calls, if the process has any channel. Any other does so
 // after calls that have moved bytes over TCP, which also shows that the network still carries it.
 #pragma once
@@ -21,7 +25,10 @@ namespace nearwire::guest {
 
 // At the end of a slow call. Decides how many calls may take the direct path before the next slow one.
 void allow_direct_calls(Socket& socket);
-// For a socket that has just been accepted.
+// Whether a new socket that may dial is to be signed.
+bool wants_ticket();
+// For a socket that has just been made, accepted or given to the process.
+void note_opening(Socket& socket, bool may_claim);
 void note_listener(Socket& socket, const Socket& listener);
 // A set that came from another program may hold the sockets that came with it, so those stay on TCP.
 void note_foreign_epoll_set();
@@ -53,7 +60,7 @@ void note_arrivals(const Arrivals& arrivals);
 // For a dialler that has just taken a slot. Packets of the last `settled_ms` show that the network carries
 // it.
 void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms);
-// As the socket closes. Tells its listener whether it had a second request.
+// As the socket closes.
 void judge_offer(Socket& socket);
 // Just before the socket leaves its slot.
 void note_leaving(Socket& socket);

@@ -148,7 +148,10 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   const auto given = static_cast<uint32_t>(info.tcpi_bytes_acked);
   if (given != socket.flow.rerouting.sent_origin + tcp.bytes || is_in_map(socket.descriptor))
     return give_up_rings(socket);
-  if (can_compare_times && was_acknowledged_after_look(socket.out.ring.ring(), info, now)) return false;
+  // After a run with nothing on TCP since, the reader has not looked again, and the stamp is a write's.
+  if (can_compare_times && given != own_end(socket).given.load() &&
+      was_acknowledged_after_look(socket.out.ring.ring(), info, now))
+    return false;
   const channel::Tail tail{socket.out.ring.ring().tail.load()};
   if (!tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
   socket.flow.rerouting.early_writes = 0;
@@ -172,13 +175,13 @@ bool prove_end_of_run(Socket& socket) {
 bool has_map_sent_in_run(const Socket& socket) {
   const TcpCount& tcp = socket.out.tcp;
   tcp_info info{};
-  if (!tcp.is_confirmed || tcp.calls != 0 || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
+  if (!tcp.is_confirmed || tcp.calls != 0 || !is_in_map(socket.descriptor) ||
+      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
     return false;
   const bool has_sent =
       info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0 ||
       static_cast<uint32_t>(info.tcpi_bytes_acked) != socket.flow.rerouting.sent_origin + tcp.bytes;
-  return has_sent && static_cast<TcpState>(info.tcpi_state) == TcpState::kEstablished &&
-         is_in_map(socket.descriptor);
+  return has_sent && static_cast<TcpState>(info.tcpi_state) == TcpState::kEstablished;
 }
 
 void look_after_write(Socket& socket) {

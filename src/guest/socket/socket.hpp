@@ -91,11 +91,12 @@ struct Offering {
   bool has_asked;       // ahead of a call, since bytes last moved
   bool needs_agent;     // by its last ticket
   uint8_t slow_calls;   // since it had a new reason to seek a slot
-  uint8_t tcp_reads;    // that got bytes, up to 2
-  uint8_t waited;       // its calls over TCP in a slot that its dialler has yet to join
-  uint8_t brief_run;    // of a listener: its last connections in a row that had one request
-  uint32_t listener;    // 1 more than that socket's index, or 0
-  uint64_t peer;        // the name in its last ticket
+  bool has_read_tcp;
+  uint8_t waited;      // its calls over TCP in a slot that its dialler has yet to join
+  uint8_t next_level;  // once it has troubled the agent: the process's level if that proves a waste
+  bool was_accepted;
+  int64_t opened_at;
+  uint64_t peer;  // the name in its last ticket
 };
 
 // What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other

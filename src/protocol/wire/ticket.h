@@ -30,7 +30,8 @@ struct nearwire_ticket {
 
 // Enters the caller as the socket's holder, and gives its whole ticket. It works on any kind of socket.
 #define TICKET_SIGN (sizeof(struct nearwire_ticket) + 1)
-// Changes nothing, and gives the two names as they were when the socket was last signed.
+// Changes nothing, and gives the two names as they were when the socket was last signed. An acceptor also
+// gets its dialler's cookie.
 #define TICKET_LOOK (sizeof(struct nearwire_ticket) + 2)
 // Tells the other end that this one will take no slot by its ticket, until it is signed again.
 #define TICKET_WITHDRAW (sizeof(struct nearwire_ticket) + 3)
