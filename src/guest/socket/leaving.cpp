@@ -188,7 +188,9 @@ Farewell::Farewell(int descriptor) {
   const OnExit released([file] { release(*file); });
   auto& socket = static_cast<Socket&>(*file);
   const TurnsIfFree turns(socket, 0);
-  if (!turns || !may_wind_down(socket) || socket.descriptor_count != 1 || socket.users.load() != 2) return;
+  if (!turns || !may_wind_down(socket) || socket.descriptor_count != 1 || socket.users.load() != 2 ||
+      socket.options.on_close.l_onoff != 0)
+    return;
   stamp_end(socket);
   seal_rings(socket);
   wind_down(socket);

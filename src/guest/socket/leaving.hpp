@@ -32,8 +32,9 @@ inline void begin_use(Socket& socket) {
   if (slot_is_spent(socket)) lock_and_settle(socket);
 }
 
-// Around the program's close of a descriptor. If that ends a connection whose rings are empty, the FIN is all
-// that its peer needs to hear. Only a thread that sleeps on its ring's futex is woken, and after the FIN.
+// Around the program's close of a descriptor. If that ends a connection whose rings are empty, and does not
+// linger, the FIN is all that its peer needs to hear. Only a thread that sleeps on its ring's futex is woken,
+// and after the FIN.
 class Farewell {
  public:
   explicit Farewell(int descriptor);

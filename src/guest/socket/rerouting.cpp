@@ -149,8 +149,9 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
   if (given != socket.flow.rerouting.sent_origin + tcp.bytes || is_in_map(socket.descriptor))
     return give_up_rings(socket);
   // After a run with nothing on TCP since, the reader has not looked again, and the stamp is a write's.
-  if (can_compare_times && given != own_end(socket).given.load() &&
-      was_acknowledged_after_look(socket.out.ring.ring(), info, now))
+  const channel::End& own = own_end(socket);
+  const bool follows_run = own.run_word.load() != 0 && own.given.load() == given;
+  if (can_compare_times && !follows_run && was_acknowledged_after_look(socket.out.ring.ring(), info, now))
     return false;
   const channel::Tail tail{socket.out.ring.ring().tail.load()};
   if (!tail.open() || socket.flow.rerouting.last_sent.differ_from(tail)) return false;
