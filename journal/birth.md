@@ -113,6 +113,7 @@ The guest's upkeep also takes the lock now. A call on plain TCP would wait for t
 | The sender's random flow hash, from the handshake's packet | tc and Open vSwitch clear it |
 | **Bind the acceptor at its handshake** to a dialler's entry that is under a second old | Built, in six lines. Neither end ever has another peer. A forger must have both numbers within that second, and a second socket with them spoils the entry |
 
+Only a dialler that has signed is entered, so one with no guest is like one on another host: a forger needs its numbers before the acceptor's handshake.
 This is weaker than the offer's proof in one case. A VM of the same tenant that sees a handshake with another host, and already has a channel with the dialler, could answer to those numbers in time. It can read that connection's packets anyway.
 
 **Conntrack helpers on any port.** The test of a helper on an unusual port failed, because nothing looks a claimed connection up.
@@ -133,6 +134,8 @@ To probe from the acceptor was rejected, since a firewall picks a lost connectio
 
 **A hidden slot.** The other side can clear a cell, and the agent then probes nothing there. So every 16th upkeep looks at the cell, and seals the slot if it is gone. A peer that restores the cell for each request still gets by, as one that toggles the seal always could.
 It can also forge a slot's ports, and so escape a later `agent tcp --port`.
+
+**What the hook does to other programs.** A comparison of 23,760 calls on Linux 7.3 and 6.1 found [one difference](bugs/tickets_refuse_negative_option_length.md), which is the kernel's. Attempts to cross connections by twins, repair mode, simultaneous opens, Fast Open, SYN cookies and translation all failed.
 
 **The faults that reading found.**
 
