@@ -32,9 +32,10 @@ base::Descriptor dial_agent() {
   return session;
 }
 
-base::Descriptor dial(const sockets::Endpoint& server) {
+base::Descriptor dial(const sockets::Endpoint& server, bool signs) {
   const sockaddr_storage address = server.name(AF_INET);
   base::Descriptor connection(check(socket(AF_INET, SOCK_STREAM, 0), "cannot make a socket"));
+  if (signs) ask_for_ticket(connection.get(), wire::Question::kSign);
   check(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(sockaddr_in)),
         "cannot connect");
   return connection;
@@ -47,7 +48,6 @@ wire::Ticket ask_for_ticket(int socket, wire::Question question) {
 }
 
 wire::Offer offer_of(int socket) {
-  ask_for_ticket(socket, wire::Question::kWithdraw);
   wire::Offer offer{};
   socklen_t size = sizeof offer.cookie;
   check(getsockopt(socket, SOL_SOCKET, SO_COOKIE, &offer.cookie, &size), "cannot read a cookie");

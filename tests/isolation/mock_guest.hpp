@@ -18,11 +18,12 @@ namespace nearwire::isolation {
 
 // None if the agent's queue is full.
 base::Descriptor dial_agent();
-base::Descriptor dial(const sockets::Endpoint& server);
+// The connection has tickets only if it `signs`. Otherwise the server offers it.
+base::Descriptor dial(const sockets::Endpoint& server, bool signs = false);
 
 wire::Ticket ask_for_ticket(int socket, wire::Question question);
 
-// An honest offer of a connected socket. It tells the other end to offer too.
+// An honest offer of a connected socket.
 wire::Offer offer_of(int socket);
 
 struct Granted {

@@ -145,7 +145,7 @@ void scribble_on(MockGuest& guest, uint64_t cookie, int number) {
 [[noreturn]] void scribble_on_claims(const Endpoint& server) {
   for (int channels = 0;;) {
     MockGuest guest;
-    const base::Descriptor connection = dial(server);
+    const base::Descriptor connection = dial(server, true);
     wire::Ticket ticket{};
     const auto joins = [&](const Granted& granted) {
       return channel::join_slot(*granted.memory, 0, granted.grant.side, ticket.peers_cookie);
@@ -201,7 +201,6 @@ void scribble_on(MockGuest& guest, uint64_t cookie, int number) {
       wire::Offer message = offer_of(connections.emplace_back(dial(server)).get());
       message.lane = connections.size();
       guest.send(message);
-      send(connections.back().get(), "x", 1, MSG_NOSIGNAL);  // the server may have looked before the offer
       if (guest.await_answer(1s) == wire::Type::kRefuse)
         say(fmt::format("refused {} with {} held", ++refusals, guest.channels.size()));
     }

@@ -54,10 +54,6 @@ def tcp_sockets_of(process):
 class TestOffers:
     """vm0 has offered its end of a connection from vm1. That end is plain, so the offer waits."""
 
-    @pytest.fixture
-    def lab(self, make_lab):
-        return make_lab(2, 4, up_args=["--budget", BUDGET, "--set", "cgroup="])
-
     @pytest.fixture(autouse=True)
     def waiting_offer(self, lab, folder):
         self.rogue = shutil.copy(ROGUE, folder)
