@@ -28,4 +28,6 @@ Where one of those cannot be shown, the extra edge stays, with a true mask.
 a socket that left its slot before the peer's run was over, a review of the watch just after the recall, and a stale report of room. Each now counts as a reason to keep the edge.
 An extra edge is harmless and a lost one is a hang, so a process with several threads now keeps every edge.
 
+A second reader went through the rule for one thread, and found one more way. A restore begins the kernel's count again, so a true edge could come at the very count of an old recall. A restored socket now keeps every edge.
+
 **Test.** `tests/bugs/hand_back/hand_back_raises_an_extra_edge.py`.

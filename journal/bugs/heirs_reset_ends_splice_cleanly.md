@@ -7,7 +7,6 @@
 **Cause.** A child that resets a connection in its killed parent's run first sends an urgent byte, so that the peer's guest does not take the reset for that parent's FIN.
 The kernel's `splice` gives 0 at an urgent byte, and the reset came some microseconds later.
 
-**Fix.** If a read gives 0 at an urgent byte while ring bytes may be missing, the guest waits up to 100 ms for the reset. A child that is stopped for longer between its two calls still gives the clean end,
-and so does [a program outside Nearwire](heirs_reset_ends_outside_splice_cleanly.md).
+**Fix.** At first the guest waited up to 100 ms for the reset, if a read gave 0 at an urgent byte. That did not help a program outside Nearwire, so [the byte has gone](heirs_reset_ends_outside_splice_cleanly.md).
 
 **Test.** `tests/bugs/fork_and_exec/heirs_reset_ends_splice_cleanly.py`

@@ -62,7 +62,7 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
       writer_.taken_error.store(error);
     }
     const linger off{};
-    if (writer_.always_resets.load() == 0) setsockopt(socket_, SOL_SOCKET, SO_LINGER, &off, sizeof off);
+    if (!writer_.has_chosen_reset()) setsockopt(socket_, SOL_SOCKET, SO_LINGER, &off, sizeof off);
   }
 
  private:
@@ -96,6 +96,14 @@ bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed
   if ((events & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
   change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);
   return true;
+}
+
+// A reset that comes with a death is the dead process's own. An agent that finds it dead later cannot tell.
+void rule_out_peers_heir(int socket, const SlotEnd& end, Clock::time_point closed_by) {
+  auto& resets = end.peer().always_resets;
+  if (resets.load() == channel::End::kMayHaveHeir && end.peer().run() != Run::kNone &&
+      (await_dead_peers_end(socket, end, closed_by) & POLLHUP) != 0)
+    resets.replace(channel::End::kMayHaveHeir, 0);
 }
 
 // False if the kernel has no memory for the bytes.
@@ -174,8 +182,10 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
     const Lender lender(process.pid());
     for (const SlotEnd& end : ends) {
       bool is_settled = true;
-      const Loan loan =
-          with_loan(lender, end, [&](int socket) { is_settled = settle(socket, end, scope, closed_by); });
+      const Loan loan = with_loan(lender, end, [&](int socket) {
+        is_settled = settle(socket, end, scope, closed_by);
+        if (heirs.valid()) rule_out_peers_heir(socket, end, closed_by);
+      });
       has_had_all &= loan == Loan::kMade || end.shared().has_left();
       if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
     }

@@ -77,7 +77,7 @@ void refill_for_heirs(int socket, const SlotEnd& reader) {
   socklen_t size = sizeof info;
   int queued = 0;
   if (all == 0 || all > sizeof(channel::Channel::pool) || channel::is_frozen(ring) ||
-      reader.shared().always_resets.load() != 0 || wire::RecallingSocket<Kernel>(socket).given() ||
+      reader.shared().has_chosen_reset() || wire::RecallingSocket<Kernel>(socket).given() ||
       !keep_heirs_out(socket) || getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
       static_cast<uint32_t>(info.tcpi_bytes_received) != ring.tcp_taken.load() ||
       ioctl(socket, FIONREAD, &queued) != 0 || queued != 0 ||

@@ -1,7 +1,6 @@
 // fork and vfork.
 //
 // A fork ends no rings. The child inherits no channel, since it must not find other connections' bytes in a
-// pool. It has the rings of a socket ended when it first uses that (socket/changing_hands.hpp). A vfork's
 // child does so in its parent's place (vfork.hpp).
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
@@ -11,6 +10,7 @@
 #include "guest/process/pinning.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/refill.hpp"
@@ -29,8 +29,10 @@ bool is_connection(const Socket& socket) {
 bool mark_for_child() {
   bool has_marked_all = true;
   for (Socket& socket : sockets) {
-    if (!is_connection(socket) || socket.holders.before_fork(socket.descriptor) || is_kernels_alone(socket))
-      continue;
+    if (!is_connection(socket)) continue;
+    const bool is_marked = socket.holders.before_fork(socket.descriptor);
+    announce_heirs(socket);
+    if (is_marked || is_kernels_alone(socket)) continue;
     owe_hand_over(socket);
     has_marked_all = false;
   }

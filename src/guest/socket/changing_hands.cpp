@@ -35,13 +35,6 @@ bool is_holder_between_marks(int descriptor) {
          find_mark(descriptor, wire::kSettledHolderMark);
 }
 
-// The peer's guest takes a reset in a dead writer's run for that writer's end of file, unless its kernel has
-// counted a byte that the run does not explain. An urgent one stays out of the stream.
-void reset_in_others_run(Socket& socket) {
-  sys(SYS_sendto, socket.descriptor, "", 1, MSG_OOB | MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
-  reset_connection(socket, socket.descriptor);
-}
-
 bool has_others_run(int descriptor) {
   return find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor);
 }
@@ -65,7 +58,7 @@ void await_agents_search(int descriptor, const wire::RecallSocket& request) {
 void take_over_from_dead_holder(Socket& socket, const wire::RecallSocket& request) {
   const int descriptor = socket.descriptor;
   await_agents_search(descriptor, request);
-  if (has_others_run(descriptor)) reset_in_others_run(socket);
+  if (has_others_run(descriptor)) reset_connection(socket, descriptor);
   remove_lasting_marks(descriptor, wire::kRingsMark);
 }
 
@@ -159,7 +152,7 @@ bool join_holders(Socket& socket) {
 }
 
 void give_to_kernel(Socket& socket, Patience& patience) {
-  if (!begin_holding(socket)) reset_in_others_run(socket);
+  if (!begin_holding(socket)) reset_connection(socket, socket.descriptor);
   if (socket.slot.load() == nullptr) return;
   look_for_death(socket);
   lock_and_end_rings(socket, Cause::kChoice);

@@ -21,6 +21,11 @@ uint32_t name_of(const Watch& watch) {
   return static_cast<uint32_t>(reinterpret_cast<uintptr_t>(&watch));
 }
 
+// A restore begins the kernel's count again.
+bool has_same_count(const Socket& socket) {
+  return !socket.holders.is_restored() && cookie_of(socket.descriptor) == socket.holders.cookie();
+}
+
 }  // namespace
 
 // Of two threads that judge at once, the one that finds bytes missing has the last word.
@@ -40,13 +45,11 @@ void judge_recall(Socket& socket, const channel::Ring& incoming) {
   socket.flow.echo.replace(before, count | (missing == 0 && *channel::single_threaded != 0 ? kMayEcho : 0));
 }
 
-// A restore begins the kernel's count again.
 bool are_recalled_bytes_coming(Socket& socket) {
   note_any_recall(socket);
   const uint64_t echo = socket.flow.echo.load();
   tcp_info info{};
-  return (echo & kWasMissing) != 0 && !socket.holders.is_restored() &&
-         cookie_of(socket.descriptor) == socket.holders.cookie() &&
+  return (echo & kWasMissing) != 0 && has_same_count(socket) &&
          get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
          info.tcpi_bytes_received < echo >> kVerdictBits;
 }
@@ -63,7 +66,7 @@ uint64_t sign_of_room(const Socket& socket, const Watch& watch) {
 }
 
 bool is_echo(const Socket& socket, const Watch& watch, bool wants_room) {
-  if (!may_echo(socket) || socket.holders.may_be_shared()) return false;
+  if (!may_echo(socket) || socket.holders.may_be_shared() || !has_same_count(socket)) return false;
   const auto queue = look_at_queue(socket.descriptor, SIOCOUTQ, &tcp_info::tcpi_bytes_acked);
   return queue && socket.flow.echo.load() == (queue->info.tcpi_bytes_received << kVerdictBits | kMayEcho) &&
          (!wants_room || socket.flow.room_shown.load() == with_count(sequence_sent(*queue), name_of(watch)));

@@ -129,8 +129,14 @@ void load_write_options(Socket& socket) {
 void load_linger(Socket& socket) {
   linger& programs = socket.options.on_close;
   get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs);
-  if (socket.slot.load() != nullptr)
-    own_end(socket).always_resets.store(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
+  if (socket.slot.load() == nullptr) return;
+  own_end(socket).always_resets.store(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
+  announce_heirs(socket);
+}
+
+void announce_heirs(Socket& socket) {
+  if (socket.slot.load() != nullptr && socket.holders.has_relatives())
+    own_end(socket).always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
 void seal_at_once(Socket& socket, channel::Slot& slot) {

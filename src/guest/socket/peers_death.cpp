@@ -32,14 +32,13 @@ bool has_had_others_bytes(const Socket& socket) {
          arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
 }
 
-// An heir's reset comes just behind an urgent byte (changing_hands.cpp), at which `splice` gives 0.
-bool has_stopped_before_reset(const Socket& socket) {
-  constexpr int kMilliseconds = 100;
-  pollfd end{socket.descriptor, 0, 0};
-  int error = 0;
-  return (poll_now(socket.descriptor, POLLPRI) & POLLPRI) != 0 &&
-         find_mark(socket.descriptor, wire::kRingBytesMark) && sys(SYS_poll, &end, 1, kMilliseconds) > 0 &&
-         get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) && error == ECONNRESET;
+// Of a killed peer. The agent's word on its heirs follows the reset.
+bool may_have_chosen_reset(Socket& socket) {
+  const Atomic<uint8_t>& resets = peers_end(socket).always_resets;
+  while (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
+         socket.mapping->nap_within_ration()) {
+  }
+  return resets.load() != 0;
 }
 
 void end_rings_at_next_call(Socket& socket) {
@@ -63,9 +62,9 @@ bool has_peer_closed(Socket& socket) {
       socket.error.load() != 0)
     return false;
   const channel::End& peers = peers_end(socket);
-  if (peers.run() == Run::kNone || peers.has_left() || peers.always_resets.load() != 0 ||
-      !has_peer_read_everything(socket, *slot) || has_unanswered_probe(socket.descriptor) ||
-      has_had_others_bytes(socket) || !socket.mapping->has_peer_been_killed())
+  if (peers.run() == Run::kNone || peers.has_left() || !has_peer_read_everything(socket, *slot) ||
+      has_unanswered_probe(socket.descriptor) || has_had_others_bytes(socket) ||
+      !socket.mapping->has_peer_been_killed() || may_have_chosen_reset(socket))
     return false;
   socket.note(Fact::kPeerHasClosed);
   post_news(socket, SocketNews::kUnsettled);
@@ -155,9 +154,7 @@ bool may_lack_ring_bytes(const Socket& socket) {
 }
 
 long error_for_skipped_bytes(Socket& socket) {
-  if (socket.has(Fact::kKnowsOfCut)) return 0;
-  if (!may_lack_ring_bytes(socket) && !(socket.holders.may_be_shared() && has_stopped_before_reset(socket)))
-    return 0;
+  if (socket.has(Fact::kKnowsOfCut) || !may_lack_ring_bytes(socket)) return 0;
   note_failed_read(socket);
   return -ECONNRESET;
 }

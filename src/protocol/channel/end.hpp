@@ -47,6 +47,9 @@ struct End {
   // For `always_resets`. The kernel refuses to disconnect a socket that has its TLS layer, so a party that
   // must reset one can only send a FIN. It stores this first, and the peer's guest gives the error.
   static constexpr uint8_t kFinIsReset = 2;
+  // The same. A forked child may outlive the guest and reset the connection, and has no channel to say so in.
+  // The agent clears this if the reset comes with the guest's death, long before a child would give up.
+  static constexpr uint8_t kMayHaveHeir = 3;
 
   Atomic<Hold> hold;
   Atomic<uint8_t> run_word;
@@ -68,6 +71,10 @@ struct End {
 
   [[nodiscard]] Run run() const { return RunWord{run_word.load()}.run(); }
   [[nodiscard]] bool has_left() const { return hold.load() == Hold::kLeft; }
+  [[nodiscard]] bool has_chosen_reset() const {
+    const uint8_t resets = always_resets.load();
+    return resets != 0 && resets != kMayHaveHeir;
+  }
   // For the party whose turn it is by the table above.
   void set_run(Run next) { run_word.store(RunWord{run_word.load()}.then(next)); }
 };

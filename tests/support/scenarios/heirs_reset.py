@@ -11,7 +11,7 @@ from rig.commands import until
 from rig.lab import status
 from rig.pair import End, connect, need_ring_bytes
 
-SEND_TO, URGENT, SPLICE = 44, 1, "275 "
+CONNECT, NO_ADDRESS_SIZE, SPLICE = 42, 16, "275 "
 SPLICER = """import errno, json, os
 try:
     print(os.splice(0, os.pipe()[1], 100))
@@ -38,9 +38,9 @@ def result_of_splice(is_outside_nearwire):
     until(lambda: Path(f"/proc/{splicer}/syscall").read_text().startswith(SPLICE), 20, "the splice")
     tracing.seize(heir)
     writer.tell("c.send(b'x')")
-    for _ in "begins", "ends":
-        tracing.run_to_call(heir, lambda call, *words: call == SEND_TO and words[3] & URGENT)
-    time.sleep(0.005)
+    # The splice has time to meet whatever the child sends ahead of its reset.
+    tracing.run_to_call(heir, lambda call, *words: call == CONNECT and words[2] == NO_ADDRESS_SIZE)
+    time.sleep(0.2)
     tracing.let_go(heir)
     print("expected: ECONNRESET\ncame:    ", came := reader.hear())
     return came
