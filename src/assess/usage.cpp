@@ -53,7 +53,7 @@ bool has_variable(const fs::path& process, std::string_view prefix) {
 
 }  // namespace
 
-ProcessReading read_processes() {
+ProcessReading read_processes(bool (*counts_here)(pid_t)) {
   // As proc_pid_stat(5) numbers them.
   enum Field {
     kState = 3,
@@ -69,7 +69,9 @@ ProcessReading read_processes() {
   const ino_t own = inode_of("/proc/self/ns/net");
   for (const fs::path& process : processes()) {
     const ino_t netns = inode_of(process / "ns/net");
-    if (netns == 0 || netns == own) continue;
+    if (netns == 0 ||
+        (netns == own && (counts_here == nullptr || !counts_here(std::stoi(process.filename())))))
+      continue;
     std::string line;
     std::getline(std::ifstream(process / "stat"), line, '\0');
     const size_t name = line.find('(') + 1;

@@ -23,10 +23,11 @@ struct ProcessReading {
   };
 
   std::chrono::steady_clock::time_point taken;
-  std::vector<Process> processes;  // outside this process's own namespace
+  std::vector<Process> processes;
 };
 
-ProcessReading read_processes();
+// Those in this process's own namespace count if `counts_here` says so.
+ProcessReading read_processes(bool (*counts_here)(pid_t) = nullptr);
 
 // Counts a page that several processes share only once. The kernel walks their page tables for that, so this
 // takes the largest first, and leaves those that it has not reached by the deadline.

@@ -1,6 +1,6 @@
 #include "control/status.hpp"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include <iostream>
 #include <thread>
@@ -9,6 +9,7 @@
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
 #include "cli/traffic_tables.hpp"
+#include "cli/trial.hpp"
 #include "control/metrics.hpp"
 
 namespace nearwire::cli {
@@ -67,6 +68,7 @@ void note_ports(const std::vector<int>& ports, std::vector<std::string>& notes) 
 std::string notes_on(const json& host) {
   std::vector<std::string> notes;
   if (host.at("drained")) notes.emplace_back("drained");
+  if (host.value("on_tcp_for_trial", false)) notes.emplace_back("on TCP for a trial");
   for (const std::string vm : host.at("tcp_vms"))
     notes.push_back(vm + " on TCP" + (control::has_vm(host, vm) ? "" : " (no such VM now)"));
   note_ports(host.at("tcp_ports"), notes);
@@ -98,6 +100,17 @@ json writers_in(const json& status) {
   return services.json();
 }
 
+std::string trials_text(const json& status) {
+  std::string text;
+  for (const json& host : status.at("hosts")) {
+    if (!host.contains("trial")) continue;
+    text +=
+        fmt::format("\nTrial of {} at {:%F %R} UTC: {}\n", host.at("host").get<std::string>(),
+                    fmt::gmtime(host["trial"].at("ended_at").get<time_t>()), trial_summary(host["trial"]));
+  }
+  return text;
+}
+
 std::string status_text(const json& earlier, const json& status) {
   std::vector<Row> rows{{"HOST", "VMS", "ON RINGS", "RING BYTES", "LOCAL TCP", "REMOTE", "UNSEEN", "SHARE",
                          "OVERALL", "MEMORY", "SPUN", "BUDGET"}};
@@ -119,7 +132,8 @@ std::string status_text(const json& earlier, const json& status) {
     rows.push_back(row_of("all", std::to_string(vms), status.at("totals"), all, "", ""));
   const json writers = writers_in(status);
   return table_text(rows, "<>>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) +
-         (writers.empty() ? "" : '\n' + table_of_messages(writers, "RING WRITES/S").text());
+         (writers.empty() ? "" : '\n' + table_of_messages(writers, "RING WRITES/S").text()) +
+         trials_text(status);
 }
 
 const Command kStatus([](CLI::App& nearwire) {

@@ -85,6 +85,25 @@ class StatusFamilies : public Families {
           labels + ',' + label("reason", code), bytes);
     }
   }
+
+  void add_change(const std::string& name, const char* help, const std::string& labels, const json& figure) {
+    if (figure.is_null()) return;
+    add(name + "_change_ratio", help, labels, figure.at("change"));
+    add(name + "_uncertainty_ratio", "Half the width of that change's 95% interval.", labels,
+        figure.at("uncertainty"));
+  }
+
+  void add_trial(const std::string& labels, const json& trial) {
+    add("trial_timestamp_seconds", "When the last trial ended.", labels, trial.at("ended_at"));
+    add_change("trial_cpu", "The change in the host's CPU time, by the last trial.", labels,
+               trial.at("host").at("cpu"));
+    for (const json& service : trial.at("services")) {
+      const std::string own = labels + ',' + label("service", service.at("name"));
+      add_change("trial_service_cpu", "The change in CPU time, by the last trial.", own, service.at("cpu"));
+      add_change("trial_service_reply_p99", "The change in the p99 of replies, by the last trial.", own,
+                 service.at("reply_p99"));
+    }
+  }
 };
 
 }  // namespace
@@ -100,6 +119,7 @@ std::string prometheus_text(const std::vector<json>& hosts) {
     families.add_each(kOfFleet, "", of_host, host.at("fleet"));
     families.add_each(kTotals, "", of_host, host.at("totals"));
     families.add_reasons("", of_host, host.value("tcp_reasons", json::object()));
+    if (host.contains("trial")) families.add_trial(of_host, host.at("trial"));
     for (const json& vm : host.at("vms")) {
       const std::string name = vm.at("name");
       const std::string of_vm = of_host + ',' + label("vm", name);

@@ -1,6 +1,7 @@
 // Where agents keep their state folders.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -12,6 +13,11 @@ inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
 inline constexpr char kStoresFolder[] = "/run/nearwire/live";
 // In a state folder: the agent's exported records.
 inline constexpr char kDocumentName[] = "state.json";
+// In a state folder: the link to the live state. In that: the last trial's result.
+inline constexpr char kLiveLink[] = "live";
+inline constexpr char kTrialName[] = "trial.json";
+// A trial's turn on TCP ends if the agent hears nothing of it for this long.
+inline constexpr std::chrono::milliseconds kTrialLease{5000};
 
 const std::string& boot_id();
 

@@ -5,6 +5,7 @@
 
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <fstream>
 
 #include "agent/daemon/forgotten_vms.hpp"
 #include "agent/local/rousing.hpp"
@@ -12,6 +13,7 @@
 #include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "control/places.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -156,11 +158,23 @@ void Host::save_own_records() {
 
 void Host::apply_adjustments() {
   Policy policy = records_.adjustments.policy;
+  policy.drained |= is_on_tcp_for_trial_;
   policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
   policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
   save_own_records();
   broker_.parties.enforce(std::move(policy));
   broker_.parties.channels().set_budget(budget());
+}
+
+// It is not stored, and lapses by itself, so that no trial can leave the host on TCP.
+void Host::follow_trial(bool is_on_tcp) {
+  trial_lease_.expires_after(control::kTrialLease);
+  if (is_on_tcp) {
+    trial_lease_.async_wait([this](std::error_code renewed) {
+      if (!renewed) follow_trial(false);
+    });
+  }
+  if (std::exchange(is_on_tcp_for_trial_, is_on_tcp) != is_on_tcp) apply_adjustments();
 }
 
 std::optional<int64_t> Host::budget() const {
@@ -209,13 +223,17 @@ void Host::report_status(std::function<std::string(const json&)> form, Server::R
                  {"home_cores", local_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},
                  {"granted_bytes", quotas_.memory->used.load()},
-                 {"drained", policy.drained},
+                 {"drained", records_.adjustments.policy.drained},
+                 {"on_tcp_for_trial", is_on_tcp_for_trial_},
                  {"tcp_vms", policy.vms},
                  {"tcp_ports", policy.ports}};
   auto job = [this, own, form = std::move(form), figures = report_figures(broker_, totals_)] {
     json status = figures();
     status.update(own);
     status["fleet"] = crashes_.status();
+    if (json trial = json::parse(std::ifstream(store_.folder() / control::kTrialName), nullptr, false);
+        trial.is_object())
+      status["trial"] = std::move(trial);
     return form(status);
   };
   report(std::move(job), std::move(reply));
@@ -295,6 +313,7 @@ void Host::begin(json request, const Server::Reply& reply) {
 
 json Host::obey(const std::string& command, const json& request) {
   if (command == "settings") return settings_;
+  if (command == "trial") return follow_trial(request.at("on")), json::object();
   if (command == "other_hosts") return crashes_.other_hosts();
   if (command == "fleet") {
     if (request.contains("pause_ms"))

@@ -65,6 +65,7 @@ class Host {
   void save_own_records();
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void switch_to_tcp(const nlohmann::json& request);
+  void follow_trial(bool is_on_tcp);
   void apply_adjustments();
   [[nodiscard]] std::optional<int64_t> budget() const;
 
@@ -92,6 +93,8 @@ class Host {
   TrafficMeter meter_;
   Sampler sampler_{loop_, registry_, meter_, settings_.name};
   uint64_t commands_ = 0;
+  bool is_on_tcp_for_trial_ = false;
+  asio::steady_timer trial_lease_{loop_};
 };
 
 }  // namespace nearwire::agent

@@ -5,6 +5,7 @@
 #include "guest/link/growable.hpp"
 #include "guest/link/mapping.hpp"
 #include "guest/link/notices.hpp"
+#include "guest/link/tap.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/messages.hpp"
@@ -128,7 +129,7 @@ void close_mailbox_file() {
 void forget_mailbox() {
   close_private(mailbox_file);
   if (early_tcp_bytes.load() != 0) early_tcp_bytes.store(0);
-  if (!mailbox_is_shared.load()) return;
+  if (!mailbox_is_shared.load()) return forget_tap();
   mailbox_is_shared.store(false);
   front::this_thread().tcp_bytes_at = nullptr;
   const uint32_t reason = mailbox->reason.load();
@@ -137,6 +138,7 @@ void forget_mailbox() {
   if (record_bytes != 0) sys(SYS_munmap, socket_records.first, record_bytes);
   socket_records.count.store(0);
   record_bytes = 0;
+  forget_tap();
 }
 
 }  // namespace nearwire::guest

@@ -17,6 +17,7 @@
 #include "guest/socket/records.hpp"
 #include "guest/socket/refill.hpp"
 #include "guest/socket/room.hpp"
+#include "guest/socket/tap.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
@@ -97,6 +98,7 @@ bool another_thread_is_in_a_call() {
 
 void act_on(uint32_t notices) {
   const auto has = [notices](uint32_t some) { return (notices & some) != 0; };
+  if (has(wire::kTapNotice)) update_tap(true);
   if (has(Mailbox::kOffersLost)) void_offers();
   if (has(Mailbox::kRecordsLost)) {
     renew_offered_cookies();

@@ -9,7 +9,7 @@
 #include <span>
 
 #include "guest/socket/offers.hpp"
-#include "guest/socket/transfer.hpp"
+#include "guest/socket/tap.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
@@ -263,12 +263,12 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
     bar_from_rings(socket, wire::Reason::kSocketOption);
   }
   if ((buffers.flags & ~kRingSendFlags) != 0) buffers.kernel_only = true;
-  return send(socket, buffers);
+  return send_past_tap(socket, buffers);
 }
 
 long receive_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) return front::block(call);
-  const long result = receive(socket, buffers);
+  const long result = receive_past_tap(socket, buffers);
   return result < 0 || buffers.describe(socket) ? result : -EFAULT;
 }
 

@@ -15,7 +15,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
 #include "guest/socket/refill.hpp"
-#include "guest/socket/transfer.hpp"
+#include "guest/socket/tap.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -62,6 +62,11 @@ class FileSource final : public Transfer {
   }
 
   long move(unsigned char* ring_bytes, size_t count) override { return read_file(ring_bytes, count); }
+
+  bool show(size_t position, std::span<unsigned char> to) override {
+    return start() >= 0 &&
+           sys(SYS_pread64, file_.descriptor(), to.data(), to.size(), start() + position) == std::ssize(to);
+  }
 
   long discard() override {
     const InTurn turn(socket_, socket_.out.turn);
@@ -206,7 +211,7 @@ long send_file(Socket& socket, const Call& call) {
   }
   FileSource source(socket, call);
   source.kernel_only = kernel_only;
-  const long result = send(socket, source);
+  const long result = send_past_tap(socket, source);
   return source.finish() ? result : -EFAULT;
 }
 
@@ -215,7 +220,7 @@ long splice_into_socket(Socket& socket, const Call& call) {
       !pin_for_splice(socket, call.arg[0], O_WRONLY, call.arg[5]))
     return kPass;
   Splice splice(call, call.arg[2], call.arg[4]);
-  return send(socket, splice);
+  return send_past_tap(socket, splice);
 }
 
 long splice_from_socket(Socket& socket, const Call& call) {
@@ -226,7 +231,7 @@ long splice_from_socket(Socket& socket, const Call& call) {
       !pin_for_splice(socket, call.arg[spliced ? 2 : 0], O_RDONLY, spliced ? call.arg[5] : 0))
     return kPass;
   Splice splice(call, call.arg[spliced ? 0 : 1], length);
-  return receive(socket, splice);
+  return receive_past_tap(socket, splice);
 }
 
 }  // namespace nearwire::guest

@@ -48,6 +48,9 @@ class Transfer {
     last = {};
   }
 
+  // Copies bytes that the call has moved, in the socket's turn. False if they are not to be had.
+  virtual bool show(size_t position, std::span<unsigned char> to) { return look_up(position, to); }
+
   [[nodiscard]] size_t left() const { return size - done; }
 
   // Once the program can know that its call has begun, another thread may rightly close the descriptor and

@@ -84,7 +84,8 @@ void set_file_at(int descriptor, File* file) {
   uintptr_t value = 0;
   if (file != nullptr) {
     const bool has_path = file->descriptor == descriptor && file->path != Path::kNotOurs &&
-                          !(file->path == Path::kDirect && file->is_held_back);
+                          !(file->path == Path::kDirect && file->is_held_back) &&
+                          !(is_tapped.load() && file->kind == File::Kind::kSocket);
     value = word(file) | static_cast<uintptr_t>(has_path ? file->path : Path::kSlow);
     if (has_path && file->path == Path::kDirect && file->is_uncounted) value |= Word::kUncounted;
   }

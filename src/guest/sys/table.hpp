@@ -66,6 +66,9 @@ struct DescriptorTable {
 
 extern "C" [[gnu::visibility("hidden")]] DescriptorTable nearwire_descriptor_table;
 
+// While it is set, the word of every socket says Path::kSlow (socket/tap.hpp). Changes under process_lock.
+[[gnu::visibility("hidden")]] inline constinit Atomic<bool> is_tapped{};
+
 // The kernel's own limit, unless fs.nr_open has been raised. Higher descriptors are left to the kernel.
 inline constexpr int kMaxDescriptors = 1 << 20;
 

@@ -1,0 +1,3 @@
+add_library(nearwire_trial STATIC library_time.cpp replies.cpp result.cpp trial.cpp)
+target_link_libraries(nearwire_trial PUBLIC nearwire_assess nearwire_capture nearwire_control)
+target_link_libraries(nearwire_parts INTERFACE nearwire_trial)
