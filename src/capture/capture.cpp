@@ -1,6 +1,7 @@
 #include "capture/capture.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -51,7 +52,8 @@ Tally capture(Taps& taps, int file, const std::function<bool()>& is_over) {
     is_last = is_over();
     if (is_last) taps.stop_searching();
     const std::vector<Transfer> transfers = taps.take();
-    if (transfers.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    // It rests, and hears if the writer has ended.
+    if (pollfd end{pipe.get(), 0, 0}; transfers.empty() && poll(&end, 1, 1) > 0) break;
     clock.calibrate();
     std::string batch;
     for (const Transfer& transfer : transfers) packets.add(transfer, clock.time_of(transfer.counter), batch);
