@@ -16,7 +16,7 @@ namespace nearwire::wire {
 
 inline constexpr char kTapName[] = "nearwire-tap";
 
-// In Mailbox::notices.
+// In Mailbox::notices, beside those that are named there.
 inline constexpr uint32_t kTapNotice = 1 << 7;
 
 // One read or write, or a part of it. `kept` bytes follow.
