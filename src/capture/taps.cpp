@@ -130,7 +130,7 @@ bool Taps::attach(ino_t netns, ino_t inode, base::Descriptor file, Figures& foun
   // The pages are then charged to this process, and not to a container that may be near its limit.
   if (!filter_.skips_bytes) fallocate(file.get(), 0, 0, sizeof(Tap));
   const std::lock_guard locked(lock_);
-  taps_[inode] = std::make_unique<Attached>(netns, std::move(file), std::move(memory));
+  taps_[inode] = std::make_unique<Attached>(Attached{netns, std::move(file), std::move(memory)});
   return true;
 }
 

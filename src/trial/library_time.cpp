@@ -29,7 +29,7 @@ struct Buffer {
   perf_event_mmap_page control;
   alignas(4096) unsigned char samples[128 << 10];
 };
-static_assert(sizeof(Buffer::samples) / sizeof(Sample) * kPeriod > kLongestSampling * 1e9);
+static_assert(sizeof(Buffer::samples) > kLongestSampling * 1e9 / kPeriod * sizeof(Sample));
 
 struct Sampler {
   base::Descriptor event;

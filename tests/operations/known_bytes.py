@@ -1,7 +1,7 @@
 """Requests and replies whose bytes a test knows.
 
 known_bytes.py serve        answers on PORT and the next one. It forks for each connection but the first
-known_bytes.py ask ADDRESS  reads lines "PORT NUMBER SIZE COUNT", and makes so many exchanges on that connection
+known_bytes.py ask ADDRESS  reads lines "PORT NUMBER SIZE COUNT", and makes so many exchanges
 """
 
 import os
@@ -38,9 +38,8 @@ def answer(peer):
 
 
 def serve():
-    listeners = [
-        socket.create_server(("::", port), family=socket.AF_INET6, dualstack_ipv6=True) for port in (PORT, PORT + 1)
-    ]
+    both = {"family": socket.AF_INET6, "dualstack_ipv6": True}
+    listeners = [socket.create_server(("::", port), **both) for port in (PORT, PORT + 1)]
     answer(listeners[0].accept()[0])
     while True:
         with select.select(listeners, [], [])[0][0].accept()[0] as peer:

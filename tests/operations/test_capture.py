@@ -67,14 +67,15 @@ def tshark(file, *words):
 def followed(file, stream=0):
     lines = tshark(file, "-qz", f"follow,tcp,raw,{stream}").splitlines()
     lines = [line for line in lines if re.fullmatch(r"\t?[0-9a-f]+", line)]
-    return [bytes.fromhex("".join(line for line in lines if line.startswith("\t") == side)) for side in (False, True)]
+    sides = ([line for line in lines if line.startswith("\t") == side] for side in (False, True))
+    return [bytes.fromhex("".join(side)) for side in sides]
 
 
 def joined(*talks):
     return [b"".join(side) for side in zip(*talks)]
 
 
-@pytest.mark.parametrize("vm, server, ipv6", [("vm0", "vm1", False), ("vm1", "vm1", True), ("vm0", "vm0", False)])
+@pytest.mark.parametrize("vm, server, ipv6", [("vm0", "vm1", 0), ("vm1", "vm1", 1), ("vm0", "vm0", 0)])
 def test_the_stream_is_whole_and_stays_on_rings(make_lab, start, tmp_path, vm, server, ipv6):
     talk = Talk(lab := make_lab(1, 2), server, ipv6)
     capture = start(lab, vm)
@@ -116,7 +117,7 @@ def test_a_stopped_capture_stalls_nobody_and_counts_what_it_drops(make_lab, star
     first = talk(5000, 1)
     wait_until(lambda: first[1] in (tmp_path / "file").read_bytes(), "the first reply in the file")
     capture.send_signal(signal.SIGSTOP)
-    wait_until(lambda: all(") T" in each.read_text() for each in Path(f"/proc/{capture.pid}/task").glob("*/stat")), "it")
+    wait_until(lambda: ") T" in Path(f"/proc/{capture.pid}/stat").read_text(), "it to stop")
     sent = joined(first, talk(1_000_000, 6))
     capture.send_signal(signal.SIGCONT)
     captured, dropped = finish(capture)
@@ -144,7 +145,8 @@ def test_bad_input_gets_a_clear_error(make_lab, start, tmp_path):
     ):
         refused = lab.cli("capture", *words, check=False)
         assert refused.returncode != 0 and error in refused.stderr, refused.stderr
-    assert "only root" in lab.run("vm0", NEARWIRE, "capture", "vm0", "-w", "-", user="nobody", check=False).stderr
+    refused = lab.run("vm0", NEARWIRE, "capture", "vm0", "-w", "-", user="nobody", check=False)
+    assert "only root" in refused.stderr
     assert lab.cli("capture", "vm0", "-w", "-", "--seconds", "0.1", text=False).stdout[:4] == b"\n\r\r\n"
     start(lab, "vm0")
     first = talk(5000, 1)

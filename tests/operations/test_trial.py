@@ -1,4 +1,4 @@
-"""`nearwire trial` on a live host. trial_test.cpp checks its arithmetic, so no figure here depends on speed."""
+"""`nearwire trial` on a live host. trial_test.cpp checks its arithmetic, so nothing here judges speed."""
 
 import json
 from pathlib import Path
@@ -46,9 +46,10 @@ def test_it_measures_each_service_and_status_shows_the_result(lab):
 
     lab.cli("agent", "reload")
     assert "Nearwire changes this host's CPU time by" in lab.cli("status").stdout
-    families = {each.name: each for each in text_string_to_metric_families(lab.cli("status", "--prometheus").stdout)}
-    assert families["nearwire_trial_cpu_change_ratio"].samples[0].value == results[-1]["host"]["cpu"]["change"]
-    assert families["nearwire_trial_service_reply_p99_change_ratio"].samples[0].labels["service"] == "vm1"
+    families = text_string_to_metric_families(lab.cli("status", "--prometheus").stdout)
+    samples = {each.name: each.samples[0] for each in families}
+    assert samples["nearwire_trial_cpu_change_ratio"].value == results[-1]["host"]["cpu"]["change"]
+    assert samples["nearwire_trial_service_reply_p99_change_ratio"].labels["service"] == "vm1"
     lab.wait_for_ring_traffic()
     lab.client.finish()
 
