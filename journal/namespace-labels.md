@@ -21,6 +21,11 @@ The agent learnt one thing: the switch `shop/` stands for every VM whose name be
 - **Wrapping containerd's default runtime** would need no admission at all. But every pod of the node would then pass through our program, and that would need the labels before each start.
 - **A client of the API inside the agent** would put TLS and HTTP into the process that must answer a crash within 2 s.
 
+## What a second reader found
+
+- The policy looked only at `nodeSelector`. A pod that asked for arm64 by a required affinity got the runtime class's amd64 as well, and could never have started.
+- After any failure, each node asked the API server again in half a second. It now waits 3 to 7 s.
+
 ## What is tested, and what is not
 
 `containers.kubernetes` runs both labels on Kubernetes 1.34, with RBAC on and the policy's beta API switched on. The chart prefers `v1` of that API where the cluster serves it, and we had no such cluster to test.

@@ -285,7 +285,7 @@ def test_a_sleeper_is_dumped_after_a_plain_departure_and_sleeps_on(site):
     wait_until((site.shared / "asleep").exists, "the client to sleep", PATIENCE)
     assert site.hosts[0].sh("ip netns exec client ss -Htn").split()[1] == "0", "the bytes are not in the ring"
     [vm] = [vm for vm in site.hosts[0].ask("vm", "list") if vm["name"] == "client"]
-    move_bare(site, "client", pid, [], ["--incarnation", vm["incarnation"], "--tenant", ""])
+    move_bare(site, "client", pid, [], ["--incarnation", vm["incarnation"]])
     site.hosts[1].run("kill", "-USR1", pid)
     wait_until((site.shared / "read").is_symlink, "the client to read", PATIENCE)
     assert os.readlink(site.shared / "read") == "[1, 'reset'] b'unread and more'"

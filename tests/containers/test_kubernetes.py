@@ -112,6 +112,10 @@ def check_namespace_labels(cluster):
     wait_until(lambda: class_given() == "nearwire", "the policy", 60)
     assert class_given(nodeSelector={"kubernetes.io/os": "linux"}) == "nearwire"
     assert class_given(nodeSelector={"kubernetes.io/arch": "arm64"}) is None
+    for kinds, given in (["arm64"], None), (["amd64", "arm64"], "nearwire"):
+        terms = [{"matchExpressions": [{"key": "kubernetes.io/arch", "operator": "In", "values": kinds}]}]
+        required = {"requiredDuringSchedulingIgnoredDuringExecution": {"nodeSelectorTerms": terms}}
+        assert class_given(affinity={"nodeAffinity": required}) == given
 
     label("nearwire=off")
     wait_until(lambda: cluster.host.ask("status")["totals"]["shm_memory_bytes"] == 0, "the rings to end", 50)

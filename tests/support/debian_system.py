@@ -4,10 +4,12 @@ import os
 import shutil
 import subprocess
 import tempfile
+import zlib
 from pathlib import Path
 
 from harness import BUILD, sole_use_of
 
+SOURCES = Path(__file__).resolve().parents[2] / "src"
 ARCHIVES = "var/cache/apt/archives"
 BESIDE_NEARWIRE = ["curl", "iptables", "jq", "podman"]
 
@@ -40,8 +42,9 @@ def unpack(root, package):
 
 
 def fetched_packages():
-    """A folder with all that tests install beside Nearwire, which is fetched once a build."""
-    folder = BUILD / "tests" / "debian-packages"
+    """A folder with all that tests install beside Nearwire, which is fetched again if its needs change."""
+    needs = b"".join(each.read_bytes() for each in sorted(SOURCES.rglob("packages.txt")))
+    folder = BUILD / "tests" / f"debian-packages-{zlib.crc32(needs):08x}"
     with sole_use_of("debian_packages"), tempfile.TemporaryDirectory(prefix="nearwire-debian-") as work:
         if not folder.exists():
             root = Path(work) / "root"

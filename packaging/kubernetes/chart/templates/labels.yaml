@@ -49,6 +49,14 @@ spec:
         (key != {{ toJson $key }} || object.spec.nodeSelector[key] == {{ toJson (toString $value) }}) &&
         {{- end }}
         true))
+    - name: has-no-affinity-for-other-nodes
+      expression: >-
+        object.spec.?affinity.?nodeAffinity.?requiredDuringSchedulingIgnoredDuringExecution.?nodeSelectorTerms
+        .orValue([]).all(term, term.?matchExpressions.orValue([]).all(each,
+        {{- range $key, $value := $.Values.nodeSelector }}
+        (each.key != {{ toJson $key }} || (each.operator == "In" && {{ toJson (toString $value) }} in each.values)) &&
+        {{- end }}
+        true))
     # A DaemonSet's pods are meant for certain nodes too, and static pods are not the API server's to change.
     - name: is-not-a-nodes-own
       expression: >-
