@@ -15,15 +15,13 @@ TapMemory* make_tap() {
   const GuestTakesNumbers taking;
   const long file = sys(SYS_memfd_create, wire::kTapName, MFD_CLOEXEC | MFD_ALLOW_SEALING);
   if (file < 0) return nullptr;
-  // The reader must not find it without a lease.
-  const uint64_t until = __builtin_ia32_rdtsc() + wire::Tap::kLease;
-  static_assert(offsetof(wire::Tap, until) == 0);
-  const bool is_ready = sys(SYS_pwrite64, file, &until, sizeof until, 0) > 0 &&
-                        sys(SYS_ftruncate, file, sizeof(TapMemory)) == 0 &&
+  const bool is_ready = sys(SYS_ftruncate, file, sizeof(TapMemory)) == 0 &&
                         sys(SYS_fcntl, file, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL) == 0;
   void* const memory = is_ready ? map_memory(sizeof(TapMemory), MAP_SHARED, static_cast<int>(file)) : nullptr;
   sys(SYS_close, file);
-  return static_cast<TapMemory*>(memory);
+  auto* const made = static_cast<TapMemory*>(memory);
+  if (made != nullptr) made->until.store(__builtin_ia32_rdtsc() + wire::Tap::kLease);
+  return made;
 }
 
 void unmap_tap() {

@@ -1,6 +1,7 @@
 #include "guest/socket/tap.hpp"
 
 #include "guest/link/notices.hpp"
+#include "guest/link/session.hpp"
 #include "guest/link/tap.hpp"
 
 namespace nearwire::guest {
@@ -10,7 +11,7 @@ namespace {
 bool describe(int descriptor, wire::TapRecord& record) {
   socklen_t size = sizeof record.local;
   record.cookie = cookie_of(descriptor);
-  return sys(SYS_getsockname, descriptor, &record.local, &size) == 0 &&
+  return sys(SYS_getsockname, descriptor, &record.local, &size) == 0 && size <= sizeof record.remote &&
          sys(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &record.remote, &size) == 0;
 }
 
@@ -54,7 +55,7 @@ bool try_to_record(Socket& socket, Transfer& transfer, size_t count, wire::TapRe
 }  // namespace
 
 void update_tap(bool is_wanted) {
-  const bool has_tap = renew_tap(is_wanted);
+  const bool has_tap = renew_tap(is_wanted && process_barrier() != wire::Reason::kSeccomp);
   if (has_tap == is_tapped.load()) return;
   is_tapped.store(has_tap);
   for (Socket& socket : sockets) {
@@ -63,6 +64,7 @@ void update_tap(bool is_wanted) {
 }
 
 void record_transfer(Socket& socket, Transfer& transfer, size_t count, bool is_write, uint64_t began) {
+  if (in_vfork_child(front::this_thread())) return;  // it may be killed with the lock
   wire::TapRecord record{};
   record.counter = began != 0 ? began : __builtin_ia32_rdtsc();
   record.is_write = is_write ? 1 : 0;
