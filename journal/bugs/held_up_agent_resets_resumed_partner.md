@@ -16,3 +16,6 @@ An agent that has seen nothing of the pause [has a fix of its own](unseen_pause_
 
 **On an overloaded machine it still failed.** At a load of about 75 on 32 cores, the script failed 4 runs of 8 with release 0.5.0, and 3 of 8 with a later build. With that load gone it passed all 16.
 None of those failures was caught with its logs. Busy loops on the script's two cores did not bring one on in 18 runs, but [a wait for the kernel's lock on links](held_links_reset_resumed_partner.md) gives that reset every time.
+
+**It failed once more, 50 ms after the agent went on.** By reading, the standstill fell inside a listing. That had begun on time, so nothing was discounted. But it ended too late to count as the first look that found the link, so the wait ran from before the standstill.
+The look now counts by when its listing began. `SweepPlanners.AStandstillInsideAListingLeavesAReturningLinkItsTime` fails without that.

@@ -193,6 +193,27 @@ TEST(SweepPlanners, AnAnswerCountsThoughTheSweepThatFindsItIsLate) {
   }
 }
 
+TEST(SweepPlanners, AStandstillInsideAListingLeavesAReturningLinkItsTime) {
+  constexpr Time kMissing = 1h;
+  SweepPlanner planner;
+  Time now = kMissing;
+  const auto sweep = [&](Time lag, bool is_unplugged) {
+    SocketListing listing{.began = now + kTick, .lag = lag, .sockets = {}, .ping_answers = {}};
+    listing.sockets.push_back({.flow = {}, .cookie = 1, .peer = kLoopback, .heard = kMissing - 1min});
+    listing.is_unplugged = [=] { return is_unplugged; };
+    const auto consult = [&](const Address&, Time) {
+      return Ruling{.presumption = Presumption::kLost, .doubted_from = kMissing, .rests_on_asking = true};
+    };
+    now = listing.began + lag;
+    return planner.sweep({.everything = true, .peers = {}}, listing, consult, now).resets.size();
+  };
+  ASSERT_EQ(sweep(0ms, true), 0);
+  ASSERT_EQ(sweep(kReconnecting, false), 0);
+  const Time resumed = now;
+  while (sweep(0ms, false) == 0) ASSERT_LT(now, resumed + kErrorDue);
+  EXPECT_GE(now, resumed + kAskingThroughACut);
+}
+
 TEST_F(Sweeps, AfterAnExitAFinishedSocketIsResetOnlyOnceItIsWrittenTo) {
   for (const bool exited : {true, false}) {
     start_vm(1);

@@ -145,7 +145,7 @@ void SweepPlanner::Hearing::look_for_link() {
     open.unplugged = now;
     open.looks_to_trust_link = 2;
   } else if (open.looks_to_trust_link > 0 && now > open.unplugged &&
-             now < open.unplugged + kAskingThroughACut) {
+             listing.began < open.unplugged + kAskingThroughACut) {
     open.unplugged = now;
     --open.looks_to_trust_link;
   }
