@@ -1,0 +1,50 @@
+# Testing the claims
+
+## The problem
+
+[Tickets and claims](birth.md) and [desks](desks.md) had been tested only by their authors. The randomized tests also missed the new path: `chaos.mortals` and the generated sequences
+use `NEARWIRE_EAGER`, and each of their processes is new, so none met a channel at a connection's birth. A model that had written none of the code read it for races, and tried to cross two connections and to lose a byte.
+All runs were on a shared machine of 32 cores with a load of 70 to 200.
+
+## What was found
+
+| Fault | Found by |
+|---|---|
+| [A sibling joins its parent's slot, and the agent can then recall nothing](bugs/sibling_joins_parents_slot.md) | Reading. About 90,000 random conversations had missed it, since none had a parent that dials for a child with a desk |
+| [The hook makes the kernel refuse a negative length](bugs/tickets_refuse_negative_option_length.md) | 23,760 calls of `getsockopt`, with and without the programs, on two kernels |
+
+## Crossing two connections
+
+Each request had its connection's random tag and its number, and each answer a secret of the acceptor's. Two processes with four threads each dialled one with eight, for 1 to 12 requests.
+
+| Attempt | Result |
+|---|---|
+| IPv4, IPv6, SYN cookies, and DNAT with random source ports | No wrong answer. 84 to 88% of the bytes used rings |
+| One socket that disconnects and dials again | The same |
+| Two processes that take turns on four source ports, with resets | The same |
+| Fast Open, and a forking `socat` in between | No wrong answer. About 20% used rings |
+| Twins: two pairs of namespaces with the same addresses, ports and SYN cookies, dialled back to back 3,000 times | Each ticket named its own peer |
+| Simultaneous open, and a socket connected to itself | No ticket names a peer |
+| A copy of a dialler in repair mode, with its numbers or one less, before and after the original has closed | The copy never gets a peer. With one less it spoils the entry, and the true acceptor has none either |
+
+Duplicated and lost packets were not tried here, since this kernel has no `netem`. Tenants were only read: every way to a desk passes one comparison in `Meetings::introduce`.
+
+## Losing a byte at a claim
+
+The `brief` cases of `chaos.mortals` are new. Their processes have one conversation after another, with no `NEARWIRE_EAGER`. Around its first calls an end forks, executes, passes its socket, splices, aborts or is killed by a timer.
+Meanwhile VMs migrate, and agents are killed, frozen and drained. A process whose connections are all brief keeps them on TCP, so every eighth conversation is long.
+
+RECORD
+
+A second tool made 2 to 14 random calls on both ends of a new connection, on TCP and under Nearwire: reads, writes, peeks, three kinds of epoll watch, shutdowns, lingers, urgent bytes, forks, passing and an outside reader.
+
+## Wrong guesses
+
+- A slot is now used again within microseconds, so a thread with a stale pointer might harm the next connection. Each such write is a seal or a wake-up, which only costs time.
+- A dead worker leaves its channel in use, so a chunk that was freed twice would now mix two connections. A reader moves its position before it frees, so a death can only lose chunks.
+- A family maps its whole pool, which `mlockall` might fill. It adds 8 MiB of addresses, and no page.
+
+## What was seen and left
+
+Twice the outside soak read a clean end from a peer that was killed on unread bytes. Both times that peer's VM had been paused for 6 s, its ring was recalled meanwhile, and it died as it resumed.
+We take it that the recalled bytes had not yet arrived, as if they had been sent later. That belongs to [the recall](recall.md), and we did not trace it further.
