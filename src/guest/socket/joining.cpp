@@ -218,6 +218,7 @@ void enter_slot(Socket& socket, Mapping& mapping, uint32_t slot_index, const wir
   own.hold.store(channel::Hold::kAttached);
   mapping.sockets.set(slot_index, &socket);
   socket.slot.store(&slot);
+  announce_heirs(socket);
   advance(socket, ticket != nullptr ? Event::kClaim : Event::kTakeSlot);
   socket.slots_taken_before = slots_taken.fetch_add(1) + 1;
   post_news(socket, SocketNews::kTookSlot | (slot_is_spent(socket) ? SocketNews::kUnsettled : 0));
