@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Tickets and claims](birth.md) and [desks](desks.md) had been tested only by their authors. The randomized tests also missed the new path: `chaos.mortals` and the generated sequences
+[Tickets and claims](birth.md) and the desks had been tested only by their authors. The randomized tests also missed the new path: `chaos.mortals` and the generated sequences
 use `NEARWIRE_EAGER`, and each of their processes is new, so none met a channel at a connection's birth. A model that had written none of the code read it for races, and tried to cross two connections and to lose a byte.
 All runs were on a shared machine of 32 cores with a load of 70 to 200.
 
@@ -11,6 +11,7 @@ All runs were on a shared machine of 32 cores with a load of 70 to 200.
 | Fault | Found by |
 |---|---|
 | [A sibling joins its parent's slot, and the agent can then recall nothing](bugs/sibling_joins_parents_slot.md) | Reading. About 90,000 random conversations had missed it, since none had a parent that dials for a child with a desk |
+| [A child that was forked before the slot resets the connection, and the peer reads a clean end](bugs/earlier_childs_reset_reads_as_end.md) | Reading a merge |
 | [The hook makes the kernel refuse a negative length](bugs/tickets_refuse_negative_option_length.md) | 23,760 calls of `getsockopt`, with and without the programs, on two kernels |
 
 ## Crossing two connections
@@ -27,22 +28,28 @@ Each request had its connection's random tag and its number, and each answer a s
 | Simultaneous open, and a socket connected to itself | No ticket names a peer |
 | A copy of a dialler in repair mode, with its numbers or one less, before and after the original has closed | The copy never gets a peer. With one less it spoils the entry, and the true acceptor has none either |
 
-Duplicated and lost packets were not tried here, since this kernel has no `netem`. Tenants were only read: every way to a desk passes one comparison in `Meetings::introduce`.
+Losing 2% of the packets changed nothing. Duplicates were not tried, since this kernel has no `netem`. Tenants were only read: every way to a desk passes one comparison in `Meetings::introduce`.
 
 ## Losing a byte at a claim
 
 The `brief` cases of `chaos.mortals` are new. Their processes have one conversation after another, with no `NEARWIRE_EAGER`. Around its first calls an end forks, executes, passes its socket, splices, aborts or is killed by a timer.
 Meanwhile VMs migrate, and agents are killed, frozen and drained. A process whose connections are all brief keeps them on TCP, so every eighth conversation is long.
 
-RECORD
+| Build | Conversations | Breaches | The outside soak |
+|---|---|---|---|
+| Claims alone | 99,000 | None | 6,584 ends and 7 GB, with no wrong byte. The second run had all 16 kinds of fault |
+| With the quick close | 24,000 | None | 4,506 ends and 2.6 GB, mostly short, with no breach |
+| A first build of the desks | 89,000 | None | 2,465 ends and 2.5 GB, with no wrong byte. Two readers stood still while their agent was away |
+
+Only 7 to 26% of the conversations' bytes used rings, and about one in a hundred had an act on unread ring bytes.
 
 A second tool made 2 to 14 random calls on both ends of a new connection, on TCP and under Nearwire: reads, writes, peeks, three kinds of epoll watch, shutdowns, lingers, urgent bytes, forks, passing and an outside reader.
+None of 2,612 sequences differed. About 95% of them had a slot.
 
 ## Wrong guesses
 
 - A slot is now used again within microseconds, so a thread with a stale pointer might harm the next connection. Each such write is a seal or a wake-up, which only costs time.
 - A dead worker leaves its channel in use, so a chunk that was freed twice would now mix two connections. A reader moves its position before it frees, so a death can only lose chunks.
-- A family maps its whole pool, which `mlockall` might fill. It adds 8 MiB of addresses, and no page.
 
 ## What was seen and left
 

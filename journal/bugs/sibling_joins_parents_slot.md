@@ -1,6 +1,6 @@
 # A sibling joined its parent's slot
 
-**Found by.** A model, while reading [the desks](../desks.md) as an independent tester. It is in no release.
+**Found by.** A model, while reading the desks of [the claims](../birth.md) as an independent tester. It is in no release.
 
 **How it showed.** A parent dialled, and its server claimed a slot. A forked child with a desk in the same channel then joined that slot. When the child's VM migrated, the server's answer stayed in the ring.
 
