@@ -5,7 +5,6 @@
 SECTIONS {
   .text.short_lived : {
     /* The server of `nearwire bench short --only "that forks"`. */
-    *.S.o(.text.hot)
     *(.text*._ZN8nearwire5front11handle_callERNS0_5FrameERNS_5guest6ThreadE)
     *(.text*._ZN8nearwire5front11this_threadEv)
     *(.text*._ZN8nearwire5front14JudgingMappingC1ERKNS_5guest4CallERKNS0_10ActivationE)

@@ -15,9 +15,9 @@ namespace {
 
 constexpr size_t kRecordsInBlock = 32;
 
-// Most processes need only this one, and so map nothing. It begins the page of small variables
+// Most processes need only this one, and so map nothing. It lies on the page of small variables
 // (front/layout.ld).
-alignas(4096) constinit Thread first_record{};
+constinit Thread first_record{};
 Atomic<Thread*> newest;
 Atomic<uint32_t> record_count;
 

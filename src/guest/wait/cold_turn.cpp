@@ -1,5 +1,7 @@
 #include "guest/wait/cold_turn.hpp"
 
+#include <bit>
+
 #include "guest/link/growable.hpp"
 #include "guest/link/mailbox.hpp"
 #include "guest/sys/warming.hpp"
@@ -30,16 +32,23 @@ class Addresses {
   const volatile void* addresses_[63];
 };
 
+// Two small numbers side by side are no address, and a prefetch would walk the page tables for nothing.
+bool may_be_address(uintptr_t word) {
+  constexpr uintptr_t kLowest = 1 << 22;
+  constexpr int kBitsOfGosHeap = 40;
+  constexpr int kMostBits = 47;
+  const int bits = std::bit_width(word);
+  return word >= kLowest && (bits < 32 || (bits >= kBitsOfGosHeap && bits <= kMostBits));
+}
+
 // The top of the program's stack has its registers and the addresses to which it returns.
 void add_programs_pointers(Addresses& addresses, const Thread& thread) {
-  constexpr uintptr_t kLowest = 1 << 22;
-  constexpr uintptr_t kHighest = uintptr_t{1} << 47;
   constexpr size_t kMostBytes = 512;
   const long top = is_on_spare_stack(thread) ? pointer<long>(word(thread.spare_stack))[-1] : 0;
   if (top == 0) return;
   const size_t bytes = std::min(kMostBytes, kPageBytes - top % kPageBytes);  // the next page may not be there
   for (const uintptr_t each : std::span(pointer<uintptr_t>(top & -8), bytes / sizeof(uintptr_t))) {
-    if (each >= kLowest && each < kHighest) addresses.add(pointer<void>(word(each)));
+    if (may_be_address(each)) addresses.add(pointer<void>(word(each)));
   }
 }
 
@@ -54,7 +63,6 @@ void add_programs_pointers(Addresses& addresses, const Thread& thread) {
   addresses.add(socket_records.first,
                 std::min(socket_records.count.load() * sizeof(wire::SocketRecord), kMostOfAnArray),
                 kPageBytes);
-  addresses.add(channel::single_threaded);
   addresses.add(thread.tcp_bytes_at);
   add_programs_pointers(addresses, thread);
 
@@ -66,7 +74,6 @@ void add_programs_pointers(Addresses& addresses, const Thread& thread) {
   warm_line(&set.unscanned);
   for (const char* data = nearwire_turn_data; data < nearwire_turn_data_end; data += kLineBytes)
     warm_line(data);
-  warm_line(&channel::single_threaded);
   asm volatile("prefetcht0 %fs:-128; prefetcht0 %fs:-64; prefetcht0 %fs:0");  // the thread's own variables
   warm(thread.waits);
   warm(thread.faults);
