@@ -39,6 +39,8 @@ void pay_wakes(Thread& thread);
 void before_child(Child child);
 void after_child_in_parent(Child child);
 void after_fork_in_child();
+// Before each slow call while `due_after_fork` is set. True if the call is to go to the kernel as it is.
+bool passes_after_fork(const Call& call);
 
 // Before the process, or a child that it is about to make, is cut off from its VM's network.
 void before_losing_agent();

@@ -2,6 +2,9 @@
 //
 // A fork ends no rings. The child inherits no channel, since it must not find other connections' bytes in a
 // child does so in its parent's place (vfork.hpp).
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
@@ -72,6 +75,37 @@ void close_if_only_a_call_had_it(Socket& socket) {
   advance(socket, Event::kClose);
 }
 
+void inherit_sockets() {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (File* file = file_at(descriptor); file != nullptr && file->kind != File::Kind::kPrivate)
+      set_file_at(descriptor, file);
+  }
+  forget_news();
+  forget_calls_under_way();
+  for (Socket& socket : sockets) {
+    forget_other_threads(socket);
+    close_if_only_a_call_had_it(socket);
+    forget_polling_threads(socket);
+  }
+}
+
+// Sends every call on a socket or a set to the slow path, and touches neither. False if some descriptor is
+// one that another thread's call has left open.
+bool close_short_paths() {
+  const int own = next_private(0);
+  bool is_tidy = (own >= 0 && own == program_file ? next_private(own + 1) : own) < 0;
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    const Word found = word_at(descriptor);
+    if (found.path() >= Path::kSlow) {
+      is_tidy &= descriptor == program_file || (found.file() && found.file()->kind != File::Kind::kPrivate);
+    } else if (found.value != 0) {
+      nearwire_descriptor_table.words.load()[descriptor].store_release(word(found.file()) |
+                                                                       static_cast<uintptr_t>(Path::kSlow));
+    }
+  }
+  return is_tidy;
+}
+
 }  // namespace
 
 void before_child(Child child) {
@@ -112,15 +146,38 @@ void after_fork_in_child() {
     nearwire_main_thread = &thread;
   if (!std::exchange(thread.starting_child, false)) return;
   forget_starting_children();
-  forget_news();
-  forget_mailbox();  // before a socket changes its state, and so its record
-  forget_calls_under_way();
-  for (Socket& socket : sockets) {
-    forget_other_threads(socket);
-    close_if_only_a_call_had_it(socket);
-  }
+  forget_mailbox();
   sets_after_fork_in_child();
   forget_session();
+  // Most children only execute a program, and would copy the pages of thousands of sockets for nothing.
+  close_short_paths() ? void(due_after_fork = inherit_sockets) : inherit_sockets();
+}
+
+bool passes_after_fork(const Call& call) {
+  const auto is_unknown = [&call](int argument) { return word_at(call.arg[argument]).value == 0; };
+  const auto command = static_cast<uint32_t>(call.arg[1]);
+  switch (call.number) {
+    case SYS_rt_sigaction:
+    case SYS_rt_sigprocmask:
+    case SYS_execve:
+      return false;
+    case SYS_exit_group:
+      return true;
+    case SYS_dup2:
+    case SYS_dup3:
+      if (is_unknown(0) && is_unknown(1)) return true;
+      break;
+    case SYS_fcntl:
+      if (is_unknown(0) && command >= F_GETFD && command <= F_SETFL) return true;
+      break;
+    case SYS_ioctl:
+      if (is_unknown(0) && (command == FIONBIO || command == FIOCLEX || command == FIONCLEX)) return true;
+      break;
+    default:
+      break;
+  }
+  catch_up_after_fork();
+  return false;
 }
 
 void before_exit() {

@@ -33,8 +33,8 @@ void for_each_survivor(Visit visit) {
   const bool is_table_true = !in_vfork_child(front::this_thread());
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     const File* file = file_at(descriptor);
-    if (is_table_true && (file == nullptr || file->kind == File::Kind::kPrivate)) continue;
-    if (sys(SYS_fcntl, descriptor, F_GETFD) == 0) visit(descriptor);
+    if ((is_table_true && file == nullptr) || sys(SYS_fcntl, descriptor, F_GETFD) != 0) continue;
+    if (!is_table_true || file->kind != File::Kind::kPrivate) visit(descriptor);
   }
 }
 
@@ -205,6 +205,11 @@ Progress earlier_progress() {
 
 long attempt_exec(const Call& call, Progress& progress) {
   if (!follows_descriptors()) return execute_with_programs_signals(call, progress.signals);
+  if (due_after_fork != nullptr) {
+    if (const long error = error_of_missing_program(call)) return error;
+    for_each_survivor([](int /*descriptor*/) { catch_up_after_fork(); });
+    if (due_after_fork != nullptr) return execute_with_programs_signals(call, progress.signals);
+  }
   const bool is_own_process = !in_vfork_child(front::this_thread());
   handle_agent_notices();
   if (is_own_process) {

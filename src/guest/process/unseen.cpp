@@ -36,7 +36,8 @@ void before_unseen_call(const Call& call) {
 bool would_skip_bytes(const Call& call) {
   return std::ranges::any_of(descriptors_of(call), [](int descriptor) {
     const Socket* socket = socket_at(descriptor);
-    return socket != nullptr && (!is_kernels_alone(*socket) || socket->holders.is_idle());
+    return socket != nullptr &&
+           (!is_kernels_alone(*socket) || socket->holders.is_idle() || due_after_fork != nullptr);
   });
 }
 

@@ -133,21 +133,24 @@ bool end_other_holders_rings(Socket& socket) {
 bool join_holders(Socket& socket) {
   const int descriptor = socket.descriptor;
   const bool is_marked = set_process_mark(descriptor, wire::kHolderMark);
-  if (!end_other_holders_rings(socket)) return false;
+  // Most have never had a slot or an error, and one question tells.
+  const bool has_past =
+      find_mark(descriptor, wire::mark_fields(wire::kRingsMark, wire::kToldMark)).has_value();
+  if (has_past && !end_other_holders_rings(socket)) return false;
   // The next to join may take this process for the one with the ring.
-  const bool may_lack_bytes = find_mark(descriptor, wire::kRingBytesMark).has_value();
+  const bool may_lack_bytes = has_past && find_mark(descriptor, wire::kRingBytesMark);
   if (may_lack_bytes && !listen_for_rousing()) set_lasting_mark(descriptor, wire::kHandedOnMark);
   // The agent's refill sets its mark and then looks for this one.
   if (set_process_mark(descriptor, wire::kSettledHolderMark) && may_lack_bytes) {
     while (find_mark(descriptor, wire::kRecallMark)) nap(kMillisecond);
   }
   if (in_vfork_child(front::this_thread())) return true;  // whose marks are not its parent's
-  learn_of_relatives_error(socket);
+  if (has_past) learn_of_relatives_error(socket);
   const Locked locked(process_lock);
   socket.holders.end_idleness();
   if (!is_marked) socket.holders.disown(descriptor);
   refresh_path(socket);
-  post_news(socket, SocketNews::kLeftSlot);
+  if (socket.watches != nullptr || *channel::single_threaded == 0) post_news(socket, SocketNews::kLeftSlot);
   return true;
 }
 

@@ -6,6 +6,8 @@
 
 #include <linux/futex.h>
 
+#include <utility>
+
 #include "guest/sys/kernel.hpp"
 #include "guest/sys/orphan.hpp"
 #include "protocol/channel/atomic.hpp"
@@ -63,10 +65,22 @@ inline uint8_t vfork_tag() {
   return in_vfork_child(thread) ? thread.vfork_loan.tag : 0;
 }
 
+// Not null in the child of a fork for as long as its sockets are as its parent left them
+// (process/children.cpp).
+[[gnu::visibility("hidden")]] inline void (*due_after_fork)();
+
+inline void catch_up_after_fork() {
+  if (due_after_fork != nullptr) [[unlikely]]
+    std::exchange(due_after_fork, nullptr)();
+}
+
 // One that the child of a vfork may be killed with.
 class ProcessLock : public Lock {
  public:
-  void lock() { Lock::lock(vfork_tag()); }
+  [[gnu::noinline]] void lock() {
+    catch_up_after_fork();
+    Lock::lock(vfork_tag());
+  }
 };
 
 template <typename AnyLock>

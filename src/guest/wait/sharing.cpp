@@ -195,14 +195,6 @@ void close_rings(EpollSet& set, void (*visit)(File&)) {
   visit_sockets(set);
 }
 
-// A child inherits the watches that keep the socket's ring shut, but not the threads.
-void forget_polling_threads(Socket& socket) {
-  uint32_t count = 0;
-  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target)
-    count += watch->keeps_ring_shut ? 1 : 0;
-  if (socket.kernel_waiters.load() != count) socket.kernel_waiters.store(count);
-}
-
 bool may_be_watched_in(const EpollSet& set, Socket& socket) {
   const Locked watched(socket.watches_lock);
   for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
@@ -363,7 +355,6 @@ void sets_after_fork_in_child() {
   forget_watches_holder();
   forget_number_takers();
   if (bars_on_nesting != 0) bars_on_nesting = 0;
-  for (Socket& socket : sockets) forget_polling_threads(socket);
   front::this_thread().waits.held.count = 0;
   live_mappings.for_each([](Mapping& mapping) { mapping.their_bell_lock.forget_holder(); });
   forget_long_sleepers();
@@ -381,6 +372,14 @@ void sets_after_fork_in_child() {
     stop_listening(set, false);
     if (set.descriptor >= 0) choose_path(set);
   }
+}
+
+// A child inherits the watches that keep the socket's ring shut, but not the threads.
+void forget_polling_threads(Socket& socket) {
+  uint32_t count = 0;
+  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target)
+    count += watch->keeps_ring_shut ? 1 : 0;
+  if (socket.kernel_waiters.load() != count) socket.kernel_waiters.store(count);
 }
 
 void lend_set(EpollSet& set, void (*visit)(File&)) {

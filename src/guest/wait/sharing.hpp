@@ -29,6 +29,8 @@ void check_registrations(Socket& socket);
 void sets_before_fork();
 void sets_after_fork_in_parent();
 void sets_after_fork_in_child();
+// For each socket, before the child uses any.
+void forget_polling_threads(Socket& socket);
 
 // The set is about to reach a program that the guest will not see using it, by exec or as a passed
 // descriptor. `visit` is called for each socket in it, or in a set within it, whose bytes the kernel must
