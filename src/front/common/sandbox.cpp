@@ -31,8 +31,9 @@ constexpr short kOptionalCalls[] = {
     SYS_kcmp,     SYS_process_vm_readv, SYS_close_range,     SYS_munlock,        SYS_mlock2,
     SYS_mkdir,    SYS_fchmod,           SYS_renameat,        SYS_unlinkat,       SYS_pipe2,
     SYS_vmsplice, SYS_recvmmsg,         SYS_get_robust_list, SYS_set_robust_list};
-// These are made by the trial itself, only for the program, or only in a child that may die.
-constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace, SYS_bpf};
+// These are made by the trial itself, only for the program, only in a child that may die, or with no filter.
+constexpr short kUntriedCalls[] = {SYS_clone,  SYS_exit, SYS_exit_group, SYS_execve,
+                                   SYS_ptrace, SYS_bpf,  SYS_getresuid,  SYS_getresgid};
 
 enum class Verdict : uint8_t { kUnknown, kForbids, kForbidsAffinity, kAllows };
 Verdict verdict;
@@ -55,6 +56,10 @@ struct Ids {
   }
 };
 
+// The status file takes as long as fifty system calls. These two spare most readings of it.
+bool began_alone_and_unfiltered;
+bool is_unfiltered;  // and the guest would see a filter come
+
 // The parts of a process's status file that matter here.
 struct Status {
   bool has_one_thread = false;
@@ -63,6 +68,12 @@ struct Status {
   Ids group;
 
   Status() {
+    if (uint32_t saved = 0; is_unfiltered) {
+      filters = 0;
+      sys(SYS_getresuid, &user.real, &user.effective, &saved);
+      sys(SYS_getresgid, &group.real, &group.effective, &saved);
+      return;
+    }
     for (Lines lines("/proc/self/status"); lines.next();) {
       std::string_view value = lines.text();
       const std::string_view name = take_until(value, "\t");
@@ -236,6 +247,7 @@ void note_assurance(char* const* environment) {
 
 bool may_start_guest() {
   const Status status;
+  began_alone_and_unfiltered = status.has_one_thread && status.filters == 0;
   return status.filters == 0 ? may_read_counter() : covers(assurance, status);
 }
 
@@ -243,10 +255,18 @@ bool may_start_guest(char* const* environment) {
   return covers(assurance_in(environment), Status());
 }
 
-bool has_one_thread() {
-  const Status status;
-  if (status.filters == 0) verdict = Verdict::kAllows;
-  return status.has_one_thread;
+bool may_catch_calls(bool is_starting) {
+  if (!is_starting || !began_alone_and_unfiltered) {
+    const Status status;
+    if (!status.has_one_thread) return false;
+    if (status.filters != 0) return filter_allows_guest();
+  }
+  verdict = Verdict::kAllows;
+  return is_unfiltered = may_read_counter();
+}
+
+void expect_filter() {
+  is_unfiltered = false;
 }
 
 bool filter_allows_guest() {

@@ -25,8 +25,10 @@ bool may_start_guest();
 // The same, for a program that this process would execute with this environment.
 bool may_start_guest(char* const* environment);
 
-// False also if that cannot be told.
-bool has_one_thread();
+// Whether the process has one thread, and `filter_allows_guest`. It `is_starting` if the program has not run
+// since `may_start_guest`. After a yes, the caller must call the second before any filter is installed.
+bool may_catch_calls(bool is_starting);
+void expect_filter();
 
 // Whether the filter lets through every system call that Nearwire needs to make on its own account. The
 // answer is kept. False also while the thread may not read the time-stamp counter.
