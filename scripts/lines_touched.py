@@ -11,6 +11,7 @@ import os
 import re
 import signal
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,6 +20,7 @@ from functions_run import DETACH, INTERRUPT, SEIZE, SINGLESTEP, WAIT_FOR_ALL, pt
 
 GETREGS = 12
 REGISTERS = "r15 r14 r13 r12 rbp rbx r11 r10 r9 r8 rax rcx rdx rsi rdi call rip cs flags rsp ss fs gs".split()
+GUESTS = ("/libnearwire.so", "/nearwire-loader")
 WAITS = (232, 281, 441)
 OPERAND = re.compile(r"%(fs|gs):(-?0x\w+)(?![\w(])|(?:%(\w+):)?(-?0x\w+)?\((?:%(\w+))?(?:,%(\w+),(\d))?\)")
 LINE, PAGE = 64, 4096
@@ -57,7 +59,8 @@ def operands(text: str, registers: dict[str, int], base: int) -> Iterator[int]:
         return
     for segment, absolute, other_segment, offset, start, index, scale in OPERAND.findall(text):
         parts = [registers.get(name, 0) for name in (segment or other_segment, start)]
-        yield (sum(parts) + int(absolute or offset or "0", 16) + registers.get(index, 0) * int(scale or 0)) % 2**64
+        parts += [int(absolute or offset or "0", 16), registers.get(index, 0) * int(scale or 0)]
+        yield sum(parts) % 2**64
 
 
 def turns(thread: int, path: str, base: int) -> Iterator[Turn]:
@@ -90,20 +93,21 @@ def describe(name: str, lines: dict[int, str], with_pages: bool) -> None:
         pages.setdefault(line * LINE // PAGE, []).append(function)
     print(f"  {name}: {len(lines)} lines on {len(pages)} pages")
     for page, functions in sorted(pages.items()) if with_pages else ():
-        print(f"    {page * PAGE:x}", *(f"{each}*{functions.count(each)}" for each in dict.fromkeys(functions)))
+        print(f"    {page * PAGE:x}", *(f"{each}*{count}" for each, count in Counter(functions).items()))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("thread", type=int, help="the id of a process or thread")
     parser.add_argument("--turns", type=int, default=5)
-    parser.add_argument("--pages", action="store_true", help="list each page, with the functions that touch it")
+    parser.add_argument("--pages", action="store_true", help="list each page and its functions")
     options = parser.parse_args()
     maps = Path(f"/proc/{options.thread}/maps").read_text().splitlines()
-    mapping = next((line.split() for line in maps if line.endswith(("/libnearwire.so", "/nearwire-loader"))), None)
+    mapping = next((line.split() for line in maps if line.endswith(GUESTS)), None)
     if mapping is None:
         parser.error(f"{options.thread} does not run under Nearwire")
-    for _, turn in zip(range(options.turns), turns(options.thread, mapping[5], int(mapping[0].split("-")[0], 16))):
+    base = int(mapping[0].split("-")[0], 16)
+    for _, turn in zip(range(options.turns), turns(options.thread, mapping[5], base)):
         print(f"{turn.instructions} instructions, and the system calls", *turn.calls)
         for name in ("code", "data", "prefetched"):
             describe(name, getattr(turn, name), options.pages)

@@ -162,6 +162,8 @@ bool passes_after_fork(const Call& call) {
     case SYS_execve:
       return false;
     case SYS_exit_group:
+    case SYS_pipe:
+    case SYS_pipe2:
       return true;
     case SYS_dup2:
     case SYS_dup3:
