@@ -55,3 +55,23 @@ def page_faults(environment):
 
 def test_loading_touches_few_pages():
     assert page_faults({"LD_PRELOAD": str(LIBRARY)}) - page_faults({}) < 40
+
+
+# The sockets' records fill 150 pages or more.
+FORKS_BESIDE_SOCKETS = """
+import os, socket
+def faults():
+    if (child := os.fork()) == 0:
+        os.dup2(os.pipe()[0], 0)
+        os.execv("/bin/true", ["true"])
+    return os.wait4(child, 0)[2].ru_minflt
+socket.socket().detach()
+few = min(faults() for _ in range(10))
+for _ in range(900):
+    socket.socket().detach()
+print(min(faults() for _ in range(10)) - few)
+"""
+
+
+def test_child_that_only_executes_copies_no_socket(lab):
+    assert int(lab.run("vm0", PYTHON, "-c", FORKS_BESIDE_SOCKETS).stdout) < 60

@@ -4,7 +4,7 @@
 
 #include "guest/link/growable.hpp"
 #include "guest/link/mailbox.hpp"
-#include "guest/sys/warming.hpp"
+#include "guest/socket/warming.hpp"
 #include "guest/wait/masked_sleep.hpp"
 
 // From front/layout.ld.
@@ -52,6 +52,14 @@ void add_programs_pointers(Addresses& addresses, const Thread& thread) {
   }
 }
 
+// Its pages are the farthest, so the walk to them begins before the others.
+void warm_first_channel(const epoll_event* events) {
+  epoll_event first;
+  if (!copy(&first, events, sizeof first)) return;
+  if (const Tag tag{first.data.u64}; tag.is_ours() && tag.index() < mappings_reach.load())
+    warm_channel(*mappings[tag.index()].shared);
+}
+
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] long block_for_long(const EpollSet& set, const Call& call, Thread& thread) {
@@ -68,6 +76,7 @@ void add_programs_pointers(Addresses& addresses, const Thread& thread) {
 
   const long result = block_under_mask(call, thread);
 
+  if (result > 0) warm_first_channel(pointer<epoll_event>(call.arg[1]));
   warm(addresses);
   warm_bytes<kCallersFrames>(__builtin_frame_address(0));
   warm_bytes<2 * kLineBytes>(&set);
