@@ -19,7 +19,7 @@ These entries replace what the older ones below say on the same subjects.
 | Changing hands | [The recall](recall.md), [its model](recall-model.md), [the agent's part](the-agents-recall.md), [its tests](recall-tests.md), [its tests of holders](recall-tests-of-hands.md), [its tests of sockets](recall-tests-of-sockets.md), [an independent check](an-independent-check-of-the-recall.md), [Counting references](counting-references.md), [rings beside an idle child](beside-an-idle-child.md), [their resets](resets-beside-an-idle-child.md), [the pages of a fork](pages-of-a-fork.md) |
 | Migration | [Moving by CRIU](moving-by-criu.md), [resets through a dump](resets-through-a-dump.md), [rousing a sleeper unnoticed](rousing-unnoticed.md), [VMs with kernels of their own](real-vms.md), [chaos by CRIU](chaos-by-criu.md), [libvirt's domains](libvirt.md) |
 | The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md), [patience](patience.md), [the witness](the-witness.md), [keepers](keepers.md) |
-| Speed | [What the recall costs](cost-of-the-recall.md), [large files](large-files.md), [forks and many threads](costs-of-forks-and-threads.md), [Measuring what users run](measuring-what-users-run.md), [a short wait for the reader](waiting-for-the-reader.md), [homes for threaded processes](homes-for-threaded-processes.md), [threads that poll beside a pipe](pollers-beside-a-pipe.md), [the cost of a blocking thread](cost-of-a-blocking-thread.md), [Go on one thread](go-on-one-thread.md), [Go that fans out](go-that-fans-out.md), [the figures after these](figures-after-homes-and-solos.md), [one look for all Go programs](one-look-for-the-host.md), [threads born at home](threads-born-at-home.md), [the figures after those](figures-after-vigils.md), [streams on one core](streams-on-one-core.md), [what short connections still cost](what-short-connections-still-cost.md), [the figures before 0.5.0](figures-before-0.5.0.md), [trials of placement](placement-trials.md), [one rule for placement](one-rule-for-placement.md), [each goal's profile and bound](goals-and-bounds.md), [a cold start and sockmap by default](honest-defaults.md) |
+| Speed | [Cheap when cold](cheap-when-cold.md), [What the recall costs](cost-of-the-recall.md), [large files](large-files.md), [forks and many threads](costs-of-forks-and-threads.md), [Measuring what users run](measuring-what-users-run.md), [a short wait for the reader](waiting-for-the-reader.md), [homes for threaded processes](homes-for-threaded-processes.md), [threads that poll beside a pipe](pollers-beside-a-pipe.md), [the cost of a blocking thread](cost-of-a-blocking-thread.md), [Go on one thread](go-on-one-thread.md), [Go that fans out](go-that-fans-out.md), [the figures after these](figures-after-homes-and-solos.md), [one look for all Go programs](one-look-for-the-host.md), [threads born at home](threads-born-at-home.md), [the figures after those](figures-after-vigils.md), [streams on one core](streams-on-one-core.md), [what short connections still cost](what-short-connections-still-cost.md), [the figures before 0.5.0](figures-before-0.5.0.md), [trials of placement](placement-trials.md), [one rule for placement](one-rule-for-placement.md), [each goal's profile and bound](goals-and-bounds.md), [a cold start and sockmap by default](honest-defaults.md) |
 | The operator's tools | [Capture by a tap in the guest](capture.md), [a measured trial](trial.md) |
 | The fleet's view | [Who talks to whom](sampling-traffic.md), [the forecast](forecast.md), [which moves pay](advice.md), [patches that do no harm](kubernetes-patches.md), [labels on namespaces](namespace-labels.md) |
 | Checking | [Tests that can fail](tests-that-can-fail.md), [CI's time](ci-time.md), [tests that failed by chance](tests-that-failed-by-chance.md), [one rig](one-rig.md), [the tests that changed](changed-tests-0.5.0.md), and attempts to break [the maps and the backstop](breaking-maps-and-backstop.md), [the other fixes](breaking-the-fixes-for-readers-and-restores.md) and [the new agent](breaking-the-new-agent.md) |
@@ -52,7 +52,7 @@ The middle column has the decisions of release 0.3.0. An earlier entry says at i
 | Sockets | [The state machine](socket-state-machine.md), [flow control](flow-control.md), [holding for a slow reader](holding-for-a-slow-reader.md), [options](socket-options.md), [when rings pay](when-rings-pay.md) | [The switch protocol](switch-protocol.md), [discovery](discovery.md), [firewalls](firewalls.md), [after a migration](reunion.md), [moving up, spilling and copying](moving-up-and-spilling.md), [streams](streams.md), [splice](splice.md), [short connections](short-connections.md) |
 | Changing hands | [Rings that outlive a child](rings-outlive-a-child.md), [parcels](parcels.md), [needless resets](needless-resets.md), [a server that forks](forking-server.md), [a hand-back's surroundings](hand-back-surroundings.md) | [Hand-back](hand-back.md), [its take-over](hand-back-take-over.md), [after a fork](after-a-fork.md) |
 | Waiting | [One rule](one-rule-for-waiting.md), [busy loops](busy-loops-in-step.md), [seats](seats.md), [one waking protocol](one-waking-protocol.md), [who reports a socket](watches-and-the-kernels-set.md), [thousands of sleepers](sleeping-without-descriptors.md) | [Waiting](waiting.md), [readiness](readiness.md), [epoll_ctl](epoll-ctl.md), [echoes](echoes.md), [shared epoll sets](shared-epoll-sets.md) |
-| Speed | [Home cores](home-cores.md), [sizing the hearth](sizing-the-hearth.md), [the short path](short-path.md), [threaded runtimes](threaded-runtimes.md), [Go's naps](go-below-its-peak.md), [the cost of an offer](the-cost-of-an-offer.md), [the last few percent](the-last-few-percent.md) | [Cache misses](cache-misses.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md), [Go's wake-ups](go-wake-ups.md) |
+| Speed | [Cheap when cold](cheap-when-cold.md), [Home cores](home-cores.md), [sizing the hearth](sizing-the-hearth.md), [the short path](short-path.md), [threaded runtimes](threaded-runtimes.md), [Go's naps](go-below-its-peak.md), [the cost of an offer](the-cost-of-an-offer.md), [the last few percent](the-last-few-percent.md) | [Cache misses](cache-misses.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md), [Go's wake-ups](go-wake-ups.md) |
 | Memory | [Who pays for a ring](memory-limits.md), [the sizes of pools and rings](pool-and-ring-sizes.md) | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
 | Failure | [Rings that outlive the agent](agent-restarts.md), [what may block it](blocking-calls.md), [a sleeper without a bell](a-sleeper-without-a-bell.md), [evidence for a reset](evidence-for-a-reset.md), [overhearing](overhearing.md), [going round a stalled call](round-a-stalled-call.md) | [The agent's death](agent-recovery.md), [the agent under load](agent-under-load.md), [crash detection](crash-detection.md), [lost bytes](lost-bytes.md) |
 | Measuring | [The figures of 0.3.0](figures-of-0.3.0.md), [as hosts run](measuring-as-hosts-run.md), [counting TCP](counting-tcp.md) | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |

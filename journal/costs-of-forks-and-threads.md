@@ -55,4 +55,4 @@ A turn of the loop costs about 6 ms less on rings, so a spawn must come down to 
 | [Copy the sockets' pages in a few calls](alternatives/populate-at-birth.patch) | 26.2 to 30.0 ms | No gain. The copying costs, and not the faults |
 | Leave out the question at `exec`, only to see what tracking that flag could gain | 24.4 to 29.1 ms | Within the noise, and a missed survivor could write past a ring |
 
-**What is left to try.** The child could put off its work on the sockets until a call names one, which an `exec` as a rule never does. The marks would have to leave the sockets, since the kernel's cost follows from any lock.
+**What is left to try.** The child [now puts off](cheap-when-cold.md) its work on the sockets. The marks would have to leave the sockets too, since the kernel's cost follows from any lock.
