@@ -16,7 +16,7 @@ from scenarios import numbered_pair
 from scenarios.numbered_pair import Pair, main
 
 MOVED = "sender" if "sender" in sys.argv else "reader"
-# A second connection never pauses, and so brings the quiet one back to rings with no byte on TCP.
+# A second connection never pauses, and so gets the two a channel before the quiet one needs it.
 # A third is within the container. It is half closed, and has unread bytes.
 BEAT = """
 ANSWERS = True
@@ -50,10 +50,10 @@ def case(host):
     await_rings(host)
     pair.hush(True)
     pair.container("checkpoint", "--leave-running", "--compress=none", "--export", backup, MOVED)
-    at_backup = int(pair.noted("read"))
-    await_rings(host)
     pair.hush(False)
-    until(lambda: int(pair.noted("read")) > at_backup + 20, "more lines", 100)
+    await_rings(host)
+    on_rings_from = int(pair.noted("read"))
+    until(lambda: int(pair.noted("read")) > on_rings_from + 20, "more lines", 100)
     pair.hush(True)
     pair.container("checkpoint", "--compress=none", "--export", last, MOVED)
     run("podman", "rm", MOVED)

@@ -16,7 +16,7 @@ from scenarios import numbered_pair
 from scenarios.numbered_pair import Pair, main
 
 MOVED = "sender" if "sender" in sys.argv else "reader"
-# A second connection never pauses, and so brings the quiet one back to rings with no byte on TCP.
+# A second connection never pauses, and so gets the two a channel before the quiet one needs it.
 BEAT = """
 ANSWERS = True
 def beat():
@@ -50,10 +50,10 @@ def case(host):
     await_rings(host)
     pair.hush(True)
     move(pair, first, first)
-    at_first = int(pair.noted("read"))
-    await_rings(host)
     pair.hush(False)
-    until(lambda: int(pair.noted("read")) > at_first + 20, "more lines", 100)
+    await_rings(host)
+    on_rings_from = int(pair.noted("read"))
+    until(lambda: int(pair.noted("read")) > on_rings_from + 20, "more lines", 100)
     pair.hush(True)
     move(pair, last, last if CONTROL else first)
     pair.hush(False)
