@@ -47,12 +47,17 @@ def test_connections_of_thirty_requests_use_rings_and_so_does_a_long_one(make_la
         ask(lab, [3000])
 
 
+# Before each child it starts enough others to be well above 50 a second.
 FORKING_SERVER = """
-import os, signal, socket, sys
+import os, signal, socket, sys, time
+busy_until = 0
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 listener = socket.create_server(("", int(sys.argv[1])))
 while True:
     with listener.accept()[0] as connection:
+        while busy_until < time.monotonic() + 8:
+            busy_until = max(busy_until, time.monotonic()) + 0.02
+            os.fork() or os._exit(0)
         if os.fork() == 0:
             while request := connection.recv(100):
                 connection.send(request)
@@ -60,13 +65,11 @@ while True:
 """
 
 
-def test_a_forking_servers_later_children_take_rings_only_for_long_connections(make_lab):
+def test_a_busy_servers_children_take_rings_only_for_long_connections(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", FORKING_SERVER, PORT)
-    ask(lab, [30] * 40)
-    before = lab.totals()["paired_connections"]
-    ask(lab, [30] * 40)
-    assert lab.totals()["paired_connections"] == before
+    ask(lab, [100] * 5)
+    assert lab.totals()["paired_connections"] == 0
     with lab.on_rings(share=0.5):
         ask(lab, [8000])
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "guest/socket/tcp_state.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/positions.hpp"
@@ -15,6 +16,10 @@ namespace {
 // Rises before and after each child, so that a socket made in between counts as shared.
 Atomic<uint32_t> children;
 uint32_t slots_held_off;  // by children that are starting, and by execs
+
+// Each child puts this off by so much.
+Atomic<int64_t> busy_forking_until;
+constexpr int64_t kTimeOfFork = 20 * kMillisecond;
 
 // By the kernel's counters, for a socket that another program made.
 bool has_dialled(int descriptor) {
@@ -165,11 +170,15 @@ long Holders::close_duplicate(const Call& call, int remaining) {
 }
 
 bool forks_often() {
-  constexpr uint32_t kMany = 32;
-  return children.load() > 2 * kMany;
+  constexpr int64_t kBurst = 32;
+  const int64_t until = busy_forking_until.load();
+  return until != 0 && until - rough_now() > kBurst * kTimeOfFork;
 }
 
 void child_is_starting() {
+  const int64_t now = rough_now();
+  busy_forking_until.store_release(
+      std::min(std::max(busy_forking_until.load(), now) + kTimeOfFork, now + 10 * kSecond));
   children.fetch_add(1);
   ++slots_held_off;
 }

@@ -113,7 +113,7 @@ class Holders {
   bool is_idle_;
 };
 
-// Whether this process, or its parent before its birth, has started many children. Needs no lock.
+// Whether it has lately started over 50 children a second, or its parent had at its birth. Needs no lock.
 bool forks_often();
 
 // The rest need process_lock.
