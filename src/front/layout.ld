@@ -33,7 +33,7 @@ SECTIONS {
     *(.bss.*5front*stranger*)
     *(.bss.*bell_sets* .bss.*9companiesE .bss.*10restartingE .bss.*kept_copies* .bss.*relayed_mappings*
       .bss.*was_polled_before*)
-    *(.bss.nearwire_entries .bss.*fileless* .bss.*known_queues* .bss.*9held_backE
+    *(.bss.nearwire_entries .bss.*fileless* .bss.*known_queues* .bss.*9held_backE .bss.*9strangersE .bss.*11peers_namesE
       .bss.*own_levels* .bss.*7actionsE .bss.*poll_memory* .bss.*unknown_users* .bss.*3farE
       .bss.*first_path* .bss.*own_path* .bss.*prospects* .bss.*known_code* .bss.*times_ignored* .bss.*_linksE)
     /* Last, so that the memory that is mapped over it splits no mapping in two. */
