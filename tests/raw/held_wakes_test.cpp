@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "front/loader/watchdog.hpp"
+
 namespace nearwire::front {
 namespace {
 
@@ -78,6 +80,19 @@ TEST(HeldWakes, NoneIsLostAsTheWatcherLeaves) {
     watcher.join();
     ASSERT_FALSE(sleeper.is_asleep());
   }
+}
+
+TEST(Watchdog, AnotherThreadSetsAndStopsIt) {
+  std::jthread([] {
+    Watchdog watchdog;
+    ASSERT_TRUE(watchdog.open());
+    const std::jthread setter([&] { watchdog.set(guest::kMillisecond); });
+    EXPECT_TRUE(Watchdog::await(60 * guest::kSecond));
+    EXPECT_FALSE(Watchdog::await(guest::kMillisecond));
+    watchdog.set(2 * guest::kSecond);
+    std::jthread([&] { watchdog.stop(); }).join();
+    EXPECT_FALSE(Watchdog::await(2100 * guest::kMillisecond));
+  }).join();
 }
 
 }  // namespace

@@ -28,9 +28,10 @@ constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity
 // The guest does without these if they are refused, or makes them only where the program has asked for the
 // same.
 constexpr short kOptionalCalls[] = {
-    SYS_kcmp,     SYS_process_vm_readv, SYS_close_range,     SYS_munlock,        SYS_mlock2,
-    SYS_mkdir,    SYS_fchmod,           SYS_renameat,        SYS_unlinkat,       SYS_pipe2,
-    SYS_vmsplice, SYS_recvmmsg,         SYS_get_robust_list, SYS_set_robust_list};
+    SYS_kcmp,         SYS_process_vm_readv, SYS_close_range,     SYS_munlock,         SYS_mlock2,
+    SYS_mkdir,        SYS_fchmod,           SYS_renameat,        SYS_unlinkat,        SYS_pipe2,
+    SYS_vmsplice,     SYS_recvmmsg,         SYS_get_robust_list, SYS_set_robust_list, SYS_timer_create,
+    SYS_timer_settime};
 // These are made by the trial itself, only for the program, only in a child that may die, or with no filter.
 constexpr short kUntriedCalls[] = {SYS_clone,  SYS_exit, SYS_exit_group, SYS_execve,
                                    SYS_ptrace, SYS_bpf,  SYS_getresuid,  SYS_getresgid};

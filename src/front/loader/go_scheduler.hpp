@@ -2,15 +2,19 @@
 //
 // Go wakes a parked thread whenever a goroutine becomes ready and a processor is idle. That costs the waker
 // more than a request does on rings, and spreads a few connections over every core. So while rings are busy
-// the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go counts the
-// thread as running meanwhile, and wakes no other in its place.
+// the wake-up is held. Go counts the thread as running meanwhile, and wakes no other in its place.
 //
-// Go's monitor thread takes such naps, and so does a thread that waits to steal a goroutine. Each ends by
-// rousing a core, most often to find nothing to do. So while rings are busy they are stretched to 200 us.
+// Go's monitor thread takes short naps, and so does a thread that waits to steal a goroutine. Each ends by
+// rousing a core, most often to find nothing to do. So while rings are busy a stealer's is stretched to 200
+// us, and the monitor waits for a watchdog timer that runs only while another thread is awake. Short turns
+// then never wake it. Each of them makes the held wake-ups when its wait is over.
+//
+// A thread that goes to sleep makes them too, unless it is the last and has seen every timer and queue
+// itself.
 //
 // A thread that has run out of work polls once without waiting, and then parks. That poll looks at the rings,
 // and asks the kernel only as often as a busy event loop does. If it finds nothing, the thread may yield and
-// look again. The measurements are in journal/go-below-its-peak.md.
+// look again. The measurements are in journal/go-below-its-peak.md and journal/a-watchdog-for-go.md.
 #pragma once
 
 #include <optional>

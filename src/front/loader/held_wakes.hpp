@@ -32,6 +32,11 @@ class HeldWakes {
     return true;
   }
 
+  [[nodiscard]] long count() const {
+    return std::ranges::count_if(addresses_,
+                                 [](const guest::Atomic<long>& place) { return place.load() != 0; });
+  }
+
   void release() {
     for (guest::Atomic<long>& place : addresses_) {
       if (const long address = place.load() != 0 ? place.exchange(0) : 0)
