@@ -127,7 +127,11 @@ long as_sleeper(Sleep sleep) {
   sleepers.fetch_add(1);
   const bool may_idle = do_all_sleep() && end_busy_spell(guest::rough_now()) && !mostly_computes() &&
                         monitor_awaits_watchdog.load();
-  may_idle&& may_stay_held(wakes.count()) ? become_idle() : wakes.release();
+  if (may_idle && may_stay_held(wakes.count())) {
+    become_idle();
+  } else {
+    wakes.release();
+  }
   const long result = sleep();
   sleepers.fetch_sub(1);
   if (spell_began_at.load() <= spell_ended_at.load()) spell_began_at.store_release(guest::rough_now());
