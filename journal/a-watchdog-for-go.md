@@ -70,11 +70,13 @@ Median µs by [fan.go](alternatives/fan-out/fan.go), in single runs of a second 
 
 So **a rare fan-out is 0.2 to 0.4 ms slower than on TCP,** which is up to 0.16 ms more than before. A last run of the final design gave 1,213 against 1,110 in the third row, and 660 against 498 in the fourth.
 
-## A stall that was not traced
+## A stall
 
 `test_ten_thousand_goroutines_under_migration` hung in two of the first three whole runs with the watchdog, once with each Go, at a load average of over 100. The client waited for its last replies.
 Both programs went on collecting garbage, which a lost wake-up of a processor would have stopped, and no thread slept on a lock. That suggests a lost edge in epoll. Run alone, the test did not fail with or without the watchdog.
-Three ways for the guest to lose an edge were then found by reading, and mended. We did not show that the stall was one of them.
+A variant with three rounds of migrations showed it once in 4 runs with the watchdog, and in none of 14 without, of which one was too slow to exit. Eleven of the client's sockets then had replies in the kernel's queue,
+all recalled within 0.1 s of each other, and their goroutines still waited in the poller. So an edge was lost round a recall. The guest then dropped a recall's edge if it had reported the ring's, and it no longer does in a process with threads.
+We have not shown that this ends the stall, nor why it came only with the watchdog.
 
 ## What is left
 
