@@ -76,7 +76,7 @@ So **a rare fan-out is 0.2 to 0.4 ms slower than on TCP,** which is up to 0.16 m
 Both programs went on collecting garbage, which a lost wake-up of a processor would have stopped, and no thread slept on a lock. That suggests a lost edge in epoll. Run alone, the test did not fail with or without the watchdog.
 A variant with three rounds of migrations showed it once in 4 runs with the watchdog, and in none of 14 without, of which one was too slow to exit. Eleven of the client's sockets then had replies in the kernel's queue,
 all recalled within 0.1 s of each other, and their goroutines still waited in the poller. So an edge was lost round a recall. The guest then dropped a recall's edge if it had reported the ring's, and it no longer does in a process with threads.
-We have not shown that this ends the stall, nor why it came only with the watchdog.
+With that change the variant passed 12 runs of 12. That does not show that the stall is gone, nor why it came only with the watchdog.
 
 ## What is left
 
