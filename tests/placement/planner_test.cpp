@@ -3,11 +3,15 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
+#include <utility>
 
 namespace nearwire::agent {
 namespace {
+
+constexpr int kUntilSettled = 60;  // plans
 
 // A machine whose processes use exactly their loads, at home or spread evenly.
 struct Machine {
@@ -61,37 +65,51 @@ TEST(Planner, ALightLoadSharesOneCore) {
   for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), 1);
 }
 
-TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
+TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.0, 5, 5}, {7.5, 7, 1}, {1.5, 3, 3}}) {
-    machine.set_load(load, 440);
-    machine.plan(20);
+  for (const auto& [load, cores, each] : {std::tuple{3.6, 5, 5}, {7.5, 8, 1}, {1.3, 3, 1}}) {
+    machine.set_load(load, 40, 65e-6);
+    machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
     for (const Dweller& dweller : machine.dwellers) ASSERT_EQ(dweller.home.size(), each);
   }
 }
 
-TEST(Planner, ACrowdThatIsMostlyOnTcpLeavesNoCoreUnusedWhileItIsShortOfThem) {
-  for (const auto& [share, load, cores] :
-       {std::tuple{0.4, 3.0, 5}, {0.4, 4.8, 7}, {0.4, 6.9, 8}, {0.85, 4.8, 6}, {0.85, 6.0, 6}}) {
-    Machine machine(8);
-    machine.other_work[7] = 0.9;
-    machine.set_load(load, 440);
-    for (Dweller& dweller : machine.dwellers) dweller.ring_share = share;
-    machine.plan(20);
-    EXPECT_EQ(machine.homes().size(), cores) << share << " on rings at a load of " << load;
+TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
+  Machine machine(8);
+  for (const auto& [load, cores, each] : {std::tuple{3.3, 5, 5}, {7.5, 8, 1}, {1.9, 3, 3}}) {
+    machine.set_load(load, 440, 45e-6);
+    machine.plan(kUntilSettled);
+    EXPECT_EQ(machine.homes().size(), cores);
+    for (const Dweller& dweller : machine.dwellers) ASSERT_EQ(dweller.home.size(), each);
   }
 }
 
-TEST(Planner, AThirdCoreIsTakenWhileItCostsNothingAndCanBeSpared) {
-  for (const auto& [cores, homes] : {std::pair{8, 3}, {3, 2}}) {
-    Machine machine(cores);
-    machine.set_load(0.6);
+// The leeway of a tenth in the load can treble the wait in a shared home.
+TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
+  for (const uint32_t cores : {4, 8, 32}) {
+    for (const double turn : {20e-6, 60e-6, 300e-6}) {
+      Machine machine(cores);
+      for (double load = 0.05; load < cores; load *= 1.15) {
+        machine.set_load(load, static_cast<int>(5 * cores), turn);
+        machine.plan(3);
+        if (machine.homes().empty() || machine.planner.is_overfull()) continue;
+        const double busy = load / machine.homes().size();
+        const double wait = turn * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
+        EXPECT_LT(machine.homes().size(), cores);
+        EXPECT_TRUE(busy < 1 && wait < 3 * 55e-6) << cores << " cores, " << load << ", " << turn << ": " << wait;
+      }
+    }
+  }
+}
+
+TEST(Planner, ALightMeshSharesThreeCoresAndAFewProcessesDoNot) {
+  for (const auto& [processes, cores, each] : {std::tuple{40, 3, 3}, {4, 2, 1}}) {
+    Machine machine(8);
+    machine.set_load(0.6, processes);
     machine.plan(10);
-    EXPECT_EQ(machine.homes().size(), homes);
-    machine.set_load(1.3);
-    machine.plan(3);
-    EXPECT_EQ(machine.homes().size(), 2);
+    EXPECT_EQ(machine.homes().size(), cores);
+    for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), each);
   }
 }
 
@@ -101,28 +119,30 @@ TEST(Planner, GrowsAtOnceAndEvenly) {
   machine.plan();
   machine.set_load(2.7);
   machine.plan();
-  ASSERT_EQ(machine.homes().size(), 4);
-  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.7 / 4, 0.15);
+  ASSERT_EQ(machine.homes().size(), 5);
+  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.7 / 5, 0.2);
 }
 
-TEST(Planner, GrowsForASmallExcessOnlyIfItLasts) {
+TEST(Planner, ALoadThatWaversAboutALimitChangesTheHearthOnce) {
   Machine machine(8);
-  machine.set_load(1.4);
-  machine.plan(2);
-  machine.set_load(1.62);
-  machine.plan(2);
-  EXPECT_EQ(machine.homes().size(), 2);
-  machine.plan();
-  EXPECT_EQ(machine.homes().size(), 3);
+  size_t cores = 0;
+  int changes = 0;
+  for (int plan = 0; plan < 200; ++plan) {
+    const double saving = std::pow((cores > 0 ? cores : 8) / 2.0, 0.25);
+    machine.set_load(saving * (plan % 4 == 3 ? 1.4 : 1.27), 40, saving * 30e-6);
+    machine.plan();
+    changes += std::exchange(cores, machine.homes().size()) != machine.homes().size() && plan > 0 ? 1 : 0;
+  }
+  EXPECT_LE(changes, 1);
 }
 
 TEST(Planner, ShrinksWhenTheCheaperWorkWouldFit) {
   Machine machine(8);
-  machine.set_load(2);
-  machine.plan(2);
+  machine.set_load(1.8);
+  machine.plan(kUntilSettled);
   ASSERT_EQ(machine.homes().size(), 3);
-  machine.set_load(1.7);
-  machine.plan(3);
+  machine.set_load(1.4);
+  machine.plan(kUntilSettled);
   EXPECT_EQ(machine.homes().size(), 2);
 }
 
@@ -133,7 +153,7 @@ TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
   machine.set_load(0.2);
   machine.plan();
   EXPECT_EQ(machine.homes().size(), 4);
-  machine.plan(2);
+  machine.plan(kUntilSettled);
   EXPECT_EQ(machine.homes().size(), 1);
 }
 
@@ -160,7 +180,7 @@ TEST(Planner, AThreadedMeshThatPausesKeepsItsPlaces) {
 TEST(Planner, ASteadyLoadMovesNobody) {
   Machine machine(32);
   machine.set_load(6, 160);
-  machine.plan(10);
+  machine.plan(kUntilSettled);
   const std::vector<Dweller> before = machine.dwellers;
   machine.plan(50);
   for (size_t index = 0; index < before.size(); ++index) {
@@ -180,65 +200,34 @@ TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
 }
 
 TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
-  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 4}, {1.0, 6}}) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 5}, {100e-6, 6}}) {
     Machine machine(8);
     machine.set_load(2.1, 40, turn);
-    machine.plan(2);
+    machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
-  }
-}
-
-TEST(Planner, ALargerHostSparesMoreCores) {
-  for (const auto& [cores, homes] : {std::pair{8, 6}, {32, 9}, {256, 10}}) {
-    Machine machine(cores);
-    machine.set_load(4, 160);
-    machine.plan(2);
-    EXPECT_EQ(machine.homes().size(), homes);
   }
 }
 
 TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
   for (const double turn_rate : {0.0, 4e10}) {
     Machine machine(8);
-    machine.set_load(1.9);
+    machine.set_load(1.7);
     machine.dwellers.push_back({0.02, {}, turn_rate});
     machine.plan(10);
     EXPECT_EQ(machine.homes().size(), 3);
   }
 }
 
-TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
-  Machine machine(8);
-  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.0, 7}, {1.3, 2}}) {
-    for (int plan = 0; plan < 30; ++plan) {
-      machine.set_load(load);
-      machine.plan();
+TEST(Planner, AMeshThatFillsTheMachineGetsEveryCoreUntilItsLoadFalls) {
+  for (const uint32_t all : {4, 8, 32}) {
+    Machine machine(all);
+    for (const auto& [load, cores] : {std::pair{0.75 * all, all}, {0.9 * all, all}, {1.2, 2}}) {
+      machine.set_load(load, static_cast<int>(5 * all));
+      machine.plan(kUntilSettled);
+      ASSERT_EQ(machine.homes().size(), cores);
+      EXPECT_EQ(machine.planner.is_overfull(), cores == all);
+      for (const auto& [core, own] : machine.homes()) EXPECT_NEAR(own, load / cores, 0.15);
     }
-    ASSERT_EQ(machine.homes().size(), cores);
-    EXPECT_EQ(machine.planner.is_overfull(), cores > 2);
-    for (const auto& [core, own] : machine.homes()) EXPECT_NEAR(own, load / cores, 0.15);
-  }
-}
-
-TEST(Planner, AMeshThatFillsASmallMachineGetsEveryCoreUntilItsLoadFalls) {
-  Machine machine(4);
-  for (const auto& [load, cores] : {std::pair{2.2, 3}, {3.5, 4}, {2.2, 3}}) {
-    for (int plan = 0; plan < 30; ++plan) {
-      machine.set_load(load);
-      machine.plan();
-    }
-    EXPECT_EQ(machine.homes().size(), cores);
-    EXPECT_EQ(machine.planner.is_overfull(), cores == 4);
-  }
-}
-
-TEST(Planner, TheMoreOfAMeshsBytesUseTcpTheRoomierItsHomes) {
-  for (const auto& [share, cores] : {std::pair{0.85, 2}, {0.5, 3}, {0.05, 3}}) {
-    Machine machine(4);
-    machine.set_load(1.1, 40, 50e-6);
-    for (Dweller& dweller : machine.dwellers) dweller.ring_share = share;
-    machine.plan(10);
-    EXPECT_EQ(machine.homes().size(), cores);
   }
 }
 
@@ -258,7 +247,7 @@ TEST(Planner, FewOrLargeOrSlowProcessesThatFillTheMachineHaveNoHomes) {
 
 TEST(Planner, AThreadedMeshGetsRoomierHomesUnlessItComputes) {
   for (const auto& [load, turn, cores] :
-       {std::tuple{0.5, 30e-6, 6}, {4.0, 2e-4, 7}, {7.0, 2e-4, 8}, {1.5, 1e-3, 0}}) {
+       {std::tuple{0.5, 30e-6, 7}, {4.0, 2e-4, 7}, {7.0, 2e-4, 8}, {1.5, 1e-3, 0}}) {
     Machine machine(8);
     machine.set_load(load, 40, turn);
     for (Dweller& dweller : machine.dwellers) dweller.is_threaded = true;

@@ -379,10 +379,35 @@ def test_threads_that_fill_their_home_leave_it_with_no_help_from_the_agent(lab, 
     assert turns_at_home < 20  # of 20 ms each. The agent's silence would end the home after 45
 
 
+def test_a_go_program_has_a_home_that_no_child_meets_until_it_computes(lab, tmp_path):
+    env = os.environ | {"CGO_ENABLED": "0", "GOCACHE": str(BUILD / "tests/go/cache"), "GOFLAGS": ""}
+    subprocess.run(["go", "build", "-o", tmp_path / "echo", SERVICE.with_name("echo.go")], env=env, check=True)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    server = lab.serve("vm0", PORT, tmp_path / "echo", PORT, **pipes)
+    lab.start("vm1", PYTHON, SERVICE, PORT, lab.addr("vm0"), **pipes)
+
+    def affinities():
+        return [os.sched_getaffinity(int(each)) for each in os.listdir(f"/proc/{server.pid}/task")]
+
+    def await_resident():
+        wait_until(lambda: any(len(cores) == 1 for cores in affinities()), "a home", timeout=120)
+
+    await_resident()
+    assert ask(server, "look") == str(len(CORES))
+    await_resident()
+    print("compute", file=server.stdin, flush=True)
+    wait_until(lambda: all(cores == CORES for cores in affinities()), "the home to end")
+
+
 @pytest.mark.parametrize("env", [None, BLOCKING], ids=["loop", "blocking"])
 def test_one_setting_turns_homes_off(make_lab, env):
     lab = make_lab(1, 2, up_args=["--set", "homes=false"])
     server, _ = start_pair(lab, env)
+    holds_for(1.5, lambda: seen_from_outside(server) == AS_STARTED)
+
+
+def test_a_program_can_do_without_a_home(lab):
+    server, _ = start_pair(lab, {"NEARWIRE_HOMES": "0"})
     holds_for(1.5, lambda: seen_from_outside(server) == AS_STARTED)
 
 

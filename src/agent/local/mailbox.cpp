@@ -28,14 +28,12 @@ bool is_bell(int descriptor) {
          socket_option<int>(descriptor, SO_TYPE) == SOCK_DGRAM;
 }
 
-std::optional<double> count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {
+void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {
   const uint64_t on_rings = take_uncounted(mailbox, &wire::Totals::ring_bytes);
   const uint64_t on_tcp = take_uncounted(mailbox, &wire::Totals::tcp_bytes);
   totals.add_bytes(vm, on_rings, on_tcp);
   totals.add_ring_writes(vm, take_uncounted(mailbox, &wire::Totals::ring_writes), on_rings);
   totals.add_spin(vm, take_uncounted(mailbox, &wire::Totals::spin_nanoseconds));
-  if (on_rings == 0 && on_tcp == 0) return std::nullopt;
-  return static_cast<double>(on_rings) / (static_cast<double>(on_rings) + static_cast<double>(on_tcp));
 }
 
 std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {

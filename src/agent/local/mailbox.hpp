@@ -12,8 +12,7 @@ namespace nearwire::agent {
 bool is_bell(int descriptor);
 
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
-// Returns the share of those bytes that rings carried, if there were any.
-std::optional<double> count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);
+void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);
 
 // Those in use among the first `count` records. Reading the file, unlike the mapping, makes no page exist.
 std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count);

@@ -161,10 +161,7 @@ void Local::look_for_socket_maps() {
 }
 
 void Local::count() {
-  for (const auto& [id, session] : sessions_) {
-    if (const auto share = count_bytes(session->mailbox(), totals_, session->site().name))
-      homes_.note_ring_share(session->mailbox().home, *share);
-  }
+  for (const auto& [id, session] : sessions_) count_bytes(session->mailbox(), totals_, session->site().name);
 }
 
 void Local::act(to_local::Examine& message, Site& site) {

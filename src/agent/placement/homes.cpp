@@ -95,11 +95,6 @@ void Homes::keep_home(Household& household) const {
   shared.plan_seen.store(plan_);
 }
 
-void Homes::note_ring_share(wire::Home& shared, double share) {
-  if (const auto found = households_.find(&shared); found != households_.end())
-    found->second.dweller.ring_share = share;
-}
-
 void Homes::remove(wire::Home& shared) {
   const auto found = households_.find(&shared);
   if (found == households_.end()) return;

@@ -28,7 +28,6 @@ class Homes {
   // `shared` must stay mapped until `remove`, which ends the process's placement.
   void add(wire::Home& shared, pid_t process, Aside aside);
   void remove(wire::Home& shared);
-  void note_ring_share(wire::Home& shared, double share);
   // For an agent that stops, and may have no successor. Only the busy event loops of a loaded host keep their
   // homes, which they leave after a second of its silence. It takes a few hundredths of a second.
   void remove_all_but_busy();

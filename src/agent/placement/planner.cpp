@@ -9,144 +9,78 @@
 namespace nearwire::agent {
 namespace {
 
-// The hearth is sized so that a turn waits this many seconds for its core on average.
-constexpr double kMeanWait = 110e-6;
-// Without homes, the more cores a host has, the more rarely a turn waits at all. So on a host with more cores
-// than this, the mean wait shrinks in proportion, down to the next.
-constexpr double kCoresForMeanWait = 8;
-constexpr double kLeastMeanWait = 22e-6;
-// The time that rings save a request pays for that wait. So it also shrinks, by the square, when they carry
-// less than this share of the bytes. See journal/the-agent-and-the-tail.md.
-constexpr double kRingShareForMeanWait = 0.8;
-// No process's turns count as shorter or longer than these, which bounds how full a core is planned to be.
-constexpr double kShortestTurn = 15e-6;
-constexpr double kLongestTurn = 200e-6;
-// Threaded processes fill no more of a core than this. They gain by having one core each, however many the
-// hearth has, and a call to one takes several turns.
-constexpr double kThreadedShare = 1.0 / 3;
-// They get no homes if those whose turns are longer than this have such a share of the load. Those compute on
-// several cores at once, and the others' threads could not get out of their way.
-constexpr double kLongestThreadedTurn = 400e-6;
-constexpr double kMostInLongTurns = 0.25;
-// A single core also runs a request's parallel calls one after another, so it takes less.
-constexpr double kMostOnOneCore = 0.3;
-// Under this load nearly every message wakes an idle core anyway. So a third core costs nothing, if the host
-// has one to spare, and it lets a request's calls run side by side.
-constexpr double kLightLoad = 0.8;
+// The rule's mean wait, in seconds. It is about what waking an idle core and sending by TCP would have taken.
+constexpr double kMeanWait = 55e-6;
+// The CPU time that a home saves a turn.
+constexpr double kWakeUp = 30e-6;
+// Guests count their own turns, so none is believed to be shorter or longer than these.
+constexpr double kShortestTurn = kWakeUp / 2;
+constexpr double kLongestTurn = 400e-6;
+// The same work costs less on fewer cores. Its load goes with this power of their number.
+constexpr double kCostOfSpreading = 0.25;
+// The rule is applied to the highest load of late, which falls this share of the way to the present one at
+// each plan. A load under half of it may only be pausing, and changes nothing.
+constexpr double kFading = 0.1;
+// A hearth stands until the load is beyond it by this factor, since a move empties caches.
+constexpr double kLeeway = 1.1;
+// A core runs a request's parallel calls one after another. So it is the whole hearth only up to this load,
+// and a mesh then shares three, until each has as much.
+constexpr double kLightLoad = 0.25;
 constexpr size_t kCoresAtLightLoad = 3;
-// A core with more load than this cannot wait for the plans that a change otherwise needs.
+// A crowd has this many processes for each core. Single cores would double its tail, even within the rule.
+constexpr size_t kFewestInCrowd = 12;
+// No core is planned to be fuller than this, unless the host is full.
 constexpr double kFull = 0.9;
-// A process gets a further core when it comes within this much of filling those that it has.
-constexpr double kSlack = 0.45;
-// The same work costs less on fewer cores: this share less on one than on two, half of that less on two than
-// on three, and so on.
-constexpr double kSaving = 0.3;
-// A smaller hearth must have this much more to spare.
-constexpr double kMargin = 0.05;
-// A load under this share of the last plan's is still falling. If it is only pausing, it must find its cores.
-// So the hearth does not shrink, and on a wide one nobody moves: idle processes' loads say nothing of their
-// work.
-constexpr double kFalling = 0.8;
-// The hearth changes when so many plans in a row have called for it.
-constexpr int kPatience = 3;
-// A mesh has this many processes for each core, none with more than this load, and leaves other work at most
-// this share of the cores.
+// Threaded processes whose turns are too long to believe compute on several cores at once, and residents
+// could not get out of their way. So nobody gets a home while they have this share of the load.
+constexpr double kMostComputing = 0.25;
+// A mesh has this many processes for each core, and leaves other work at most this share of the cores.
 constexpr size_t kFewestInMesh = 2;
-constexpr double kLargestInMesh = 1.2;
 constexpr double kMostOtherWork = 1.0 / 6;
-// With longer turns than this, homes save a mesh too little to make up for its queues, unless it is threaded.
-constexpr double kLongestTurnInMesh = 100e-6;
-// The core that stays out is a large part of a small host. So a hearth must have this many cores to be
-// overfilled, and this many before its processes may no longer leave for that core.
-constexpr size_t kSmallestToOverfill = 3;
-constexpr size_t kSmallestToConfine = 6;
-// A smaller one takes that core too when its load would fill this much of the others, until it would fill
-// less than the next.
-constexpr double kTakesLastCore = 0.85;
-constexpr double kKeepsLastCore = 0.75;
-// A threaded mesh of any size does so at this share of those loads, since its homes are less even.
-constexpr double kSoonerIfThreaded = 0.75;
-// A crowd has this many processes for each core. Each finds the caches cold on any core, so all share the
-// whole hearth, where a turn waits only if every core is busy. See journal/a-shared-hearth.md.
-constexpr double kFewestInCrowd = 12;
-// Such a hearth has this many idle cores for the square root of its load, and is never fuller than the next.
-constexpr double kIdleForCrowd = 0.95;
-constexpr double kFullestForCrowd = 0.8;
-// A crowd keeps its way and its cores until it is off by this factor.
-constexpr double kCrowdsLeeway = 1.15;
-// A crowd is mostly on TCP if rings carry less than this share of its bytes. Homes then save too little to
-// make up for an unused core. See journal/placement-trials.md.
-constexpr double kMostlyOnTcp = 0.6;
-// So other work, which includes its processes that have no rings, gets this much of the core that stays out.
-constexpr double kLentToOtherWork = 0.75;
+// With longer turns, single cores save a full host less than their unevenness costs, unless it is threaded.
+constexpr double kLongestTurnOnFullHost = 100e-6;
 // Cores whose loads or idle shares differ by less than this count as equal.
 constexpr double kEven = 0.12;
-// Other work that takes this much of a core has not made way for the hearth.
+// Other work that takes this much of a core, for so many plans, has not made way for the hearth.
 constexpr double kOccupied = 0.35;
+constexpr int kPatience = 3;
 
 using Loads = std::map<uint32_t, double>;  // by core
 
-double total_load(const std::vector<Dweller>& dwellers) {
-  return std::accumulate(dwellers.begin(), dwellers.end(), 0.0,
-                         [](double sum, const Dweller& dweller) { return sum + dweller.load; });
-}
-
-size_t cores_for(const Dweller& dweller) {
-  return static_cast<size_t>(std::ceil(dweller.load + kSlack));
-}
-
-// The length of the turn that a waiting one finds ahead of it. A process counts in step with its load.
-double typical_turn(const std::vector<Dweller>& dwellers) {
-  double sum = 0;
-  for (const Dweller& dweller : dwellers) {
-    const double turn = dweller.load / std::max(dweller.turn_rate, 1.0);
-    sum += dweller.load * std::clamp(turn, kShortestTurn, kLongestTurn);
+// What the processes ask of a host, all together.
+struct Demand {
+  explicit Demand(const std::vector<Dweller>& dwellers) {
+    double turns = 0;
+    for (const Dweller& dweller : dwellers) {
+      const double own = dweller.load / std::max(dweller.turn_rate, 1.0);
+      load += dweller.load;
+      turns += dweller.load * std::clamp(own, kShortestTurn, kLongestTurn);
+      threaded += dweller.is_threaded ? dweller.load : 0;
+      computing += dweller.is_threaded && own > kLongestTurn ? dweller.load : 0;
+      largest = std::max(largest, dweller.load);
+    }
+    if (load > 0) turn = turns / load;
   }
-  return sum > 0 ? sum / total_load(dwellers) : kShortestTurn;
-}
 
-double threaded_load(const std::vector<Dweller>& dwellers, double shortest_turn = 0) {
   double load = 0;
-  for (const Dweller& dweller : dwellers)
-    load += dweller.is_threaded && dweller.load > shortest_turn * dweller.turn_rate ? dweller.load : 0;
-  return load;
+  double threaded = 0;  // these three are parts of the load
+  double computing = 0;
+  double largest = 0;
+  double turn = kShortestTurn;  // of the one that a waiting turn finds ahead of it
+};
+
+// The rule. A turn waits if all `width` cores of its home are busy, and then for 1 / (1 - busy) others.
+bool keeps_the_tail(double busy, double turn, size_t width) {
+  return kLeeway * busy < kFull && turn * std::pow(busy, width) / (1 - busy) <= kMeanWait;
 }
 
-bool is_mostly_threaded(const std::vector<Dweller>& dwellers) {
-  return 2 * threaded_load(dwellers) > total_load(dwellers);
+double spreading(size_t cores) {
+  return std::pow(cores, kCostOfSpreading);
 }
 
-// A process counts in step with its load. Threaded ones gain from a home whatever carries their bytes.
-double ring_share(const std::vector<Dweller>& dwellers) {
-  double on_tcp = 0;
-  for (const Dweller& dweller : dwellers)
-    on_tcp += dweller.is_threaded ? 0 : dweller.load * (1 - dweller.ring_share);
-  return on_tcp > 0 ? 1 - on_tcp / total_load(dwellers) : 1;
-}
-
-// The share of each core that may be filled. At a share of b, a turn waits for b / (1 - b) others.
-double busy_share(const std::vector<Dweller>& dwellers, size_t host_cores) {
-  const double for_cores = std::min(kCoresForMeanWait / static_cast<double>(host_cores), 1.0);
-  const double for_rings = std::min(ring_share(dwellers) / kRingShareForMeanWait, 1.0);
-  const double wait = std::max(kMeanWait * for_cores * for_rings * for_rings, kLeastMeanWait);
-  return std::min(wait / (wait + typical_turn(dwellers)), is_mostly_threaded(dwellers) ? kThreadedShare : 1);
-}
-
-size_t hearth_size_for(double load, double busy, size_t available) {
-  if (load <= kMostOnOneCore) return 1;
-  const size_t fewest = load < kLightLoad && available >= kCoresAtLightLoad ? kCoresAtLightLoad : 2;
-  return std::max(fewest, static_cast<size_t>(std::ceil(load / busy)));
-}
-
-bool is_crowd(const std::vector<Dweller>& dwellers, size_t cores, double leeway = 1) {
-  return leeway * static_cast<double>(dwellers.size()) >= kFewestInCrowd * static_cast<double>(cores) &&
-         !is_mostly_threaded(dwellers);
-}
-
-bool is_mesh(const std::vector<Dweller>& dwellers, size_t cores, double free_cores) {
-  return dwellers.size() >= kFewestInMesh * cores &&
-         free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores) &&
-         std::ranges::all_of(dwellers, [](const Dweller& dweller) { return dweller.load <= kLargestInMesh; });
+// A process gets a further core when it would fill over half of the last.
+size_t cores_for(const Dweller& dweller) {
+  return static_cast<size_t>(std::ceil(dweller.load + kFull / 2));
 }
 
 void add_load(Loads& loads, const Dweller& dweller) {
@@ -206,79 +140,67 @@ Planner::Planner(std::vector<uint32_t> cores, std::span<const Dweller> settled) 
     return std::ranges::any_of(
         settled, [core](const Dweller& each) { return std::ranges::count(each.home, core) > 0; });
   });
+  shape_.cores = hearth_.size();
 }
 
 void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle) {
-  const double load = total_load(dwellers);
-  wide_load_ *= kFalling;
-  if (load < kFalling * wide_load_) return;
-  const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
-                                            [&](double sum, uint32_t core) { return sum + idle[core]; });
-  const bool computes = threaded_load(dwellers, kLongestThreadedTurn) > kMostInLongTurns * load;
-  const bool is_crowd_on_tcp = is_crowd(dwellers, cores_.size()) && ring_share(dwellers) < kMostlyOnTcp;
-  const double lent = is_crowd_on_tcp ? kLentToOtherWork : 0;
-  size_t most = computes ? 0 : std::clamp<size_t>(std::lround(free_cores + lent), 1, cores_.size()) - 1;
-  const size_t needed = hearth_size_for(load, busy_share(dwellers, cores_.size()), most);
-  const bool has_short_turns = typical_turn(dwellers) <= kLongestTurnInMesh;
-  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores) &&
-                            (has_short_turns || is_mostly_threaded(dwellers));
-
-  const bool gathers = has_short_turns && !is_mostly_threaded(dwellers);
-  const bool is_short = may_overfill && gathers && needed > most;
-  const double full = (hearth_.size() > most ? kKeepsLastCore : kTakesLastCore) * static_cast<double>(most);
-  const bool takes_all = is_short && (most < kSmallestToConfine || is_crowd_on_tcp) && load > full;
-  if (takes_all || (may_overfill && !gathers && load > kSoonerIfThreaded * full)) ++most;
-  // A second core stays out for the agent.
-  const size_t wanted = gathers ? needed : std::max(needed + 1, std::min(most, dwellers.size() + 1)) - 1;
-  if (load < kFalling * std::exchange(last_load_, load)) roomy_plans_ = 0;
-
+  const double work = Demand(dwellers).load / spreading(hearth_.empty() ? cores_.size() : hearth_.size());
+  highest_work_ = std::max(work, std::lerp(highest_work_, work, kFading));
+  if (work < highest_work_ / 2) return;
   leave_occupied_core(dwellers, idle);
-  if (hearth_.size() > most) hearth_.resize(most);
-  if (share_hearth(dwellers, idle, most)) return;
-  if (!gathers) tight_plans_ = kPatience;
-  const bool has_room =
-      (may_overfill || needed <= most) && grow_and_settle(dwellers, idle, std::min(wanted, most), most);
-  is_overfull_ = takes_all || (is_short && hearth_.size() >= kSmallestToConfine);
-  wide_load_ = (has_room || may_overfill) && !gathers ? load : 0;
-  if (has_room || may_overfill) {
-    if (gathers) shrink_if_roomy(dwellers);
-    return;
-  }
-  hearth_.clear();
-  for (Dweller& dweller : dwellers) dweller.home.clear();
-}
-
-// False unless they are a crowd, and fit in `most` cores.
-bool Planner::share_hearth(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t most) {
-  const double load = total_load(dwellers);
-  const double leeway = is_shared_ ? kCrowdsLeeway : 1;
-  is_shared_ = is_crowd(dwellers, cores_.size(), leeway) &&
-               load < leeway * kFullestForCrowd * static_cast<double>(most);
-  if (!is_shared_) return false;
-  const auto size_for = [most](double some) {
-    return std::min(1 + static_cast<size_t>(some + kIdleForCrowd * std::sqrt(some)), most);
-  };
-  while (hearth_.size() < size_for(load)) add_core(idle);
-  roomy_plans_ = size_for(kCrowdsLeeway * load) < hearth_.size() ? roomy_plans_ + 1 : 0;
-  if (roomy_plans_ >= kPatience) hearth_.pop_back();
+  shape_ = choose(dwellers, idle, work > 0 ? highest_work_ / work : 1);
+  hearth_ = hearth_of(shape_.cores, idle);
+  if (shape_.cores > 0 && !shape_.is_shared) return static_cast<void>(settle(dwellers, hearth_));
   for (Dweller& dweller : dwellers) dweller.home = hearth_;
-  is_overfull_ = false;
-  wide_load_ = 0;
-  return true;
 }
 
-// False if a core is still full when the hearth has `most`.
-bool Planner::grow_and_settle(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t wanted,
-                              size_t most) {
-  tight_plans_ = wanted > hearth_.size() ? tight_plans_ + 1 : 0;
-  if (tight_plans_ >= kPatience || total_load(dwellers) >= kFull * static_cast<double>(hearth_.size())) {
-    while (hearth_.size() < wanted) add_core(idle);
+// `recent` is the highest load of late, over the present one.
+Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<const double> idle,
+                               double recent) const {
+  const Demand demand(dwellers);
+  const double free_cores = std::accumulate(cores_.begin(), cores_.end(), demand.load,
+                                            [&](double sum, uint32_t core) { return sum + idle[core]; });
+  const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
+  if (most == 0 || demand.computing > kMostComputing * demand.load) return {};
+  const bool is_threaded = 2 * demand.threaded > demand.load;
+  const bool is_mesh = dwellers.size() >= kFewestInMesh * cores_.size() && demand.largest < 1 / kFull &&
+                       free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores_.size());
+
+  // What the load would be in that shape, over the present one.
+  const auto change = [&](Shape shape) {
+    const size_t present = shape_.cores > 0 ? shape_.cores : cores_.size();
+    return shape == shape_ ? 1 / kLeeway : recent * std::min(spreading(shape.cores) / spreading(present), 1.0);
+  };
+  const auto load_in = [&](Shape shape) { return change(shape) * demand.load; };
+  const auto has_room = [&](Shape shape) {
+    std::vector<Dweller> moved = dwellers;
+    return settle(moved, hearth_of(shape.cores, idle)) <= kFull;
+  };
+  const auto fits = [&](Shape shape) {
+    return keeps_the_tail(load_in(shape) / static_cast<double>(shape.cores), change(shape) * demand.turn,
+                          shape.is_shared ? shape.cores : 1) &&
+           (shape.is_shared || has_room(shape));
+  };
+
+  const Shape all{most + 1, false, !is_threaded};
+  const bool is_full = recent * demand.load * (1 + kWakeUp / demand.turn) >
+                       static_cast<double>(all.cores) * (shape_ == all ? kFull : 1);
+  if (is_threaded) {
+    if (!(is_mesh && is_full) && has_room({most})) return {most};
+    return is_mesh ? all : Shape{};
   }
-  while (settle(dwellers, hearth_) > kFull) {
-    if (hearth_.size() == most) return false;
-    add_core(idle);
+  if (const Shape one{1}; load_in(one) <= kLightLoad && fits(one)) return one;
+  const Shape light{std::min(kCoresAtLightLoad, most), true};
+  if (is_mesh && load_in(light) <= kLightLoad * static_cast<double>(light.cores) && fits(light)) return light;
+  const bool is_crowd = dwellers.size() >= kFewestInCrowd * cores_.size();
+  for (Shape singles{2}; !is_crowd && singles.cores <= most; ++singles.cores) {
+    if (fits(singles)) return singles;
   }
-  return true;
+  if (is_mesh && is_full && demand.turn <= kLongestTurnOnFullHost) return all;
+  for (Shape shared{2, true}; shared.cores <= most; ++shared.cores) {
+    if (fits(shared)) return shared;
+  }
+  return {};
 }
 
 // The kernel moves other work off a busy core by itself, unless that work is pinned there too.
@@ -293,38 +215,21 @@ void Planner::leave_occupied_core(const std::vector<Dweller>& dwellers, std::spa
   hearth_.erase(occupied);
 }
 
-void Planner::add_core(std::span<const double> idle) {
-  uint32_t best = 0;
-  double best_idle = -1;
-  for (const uint32_t core : cores_) {
-    if (idle[core] <= best_idle + kEven || std::ranges::count(hearth_, core) > 0) continue;
-    best = core;
-    best_idle = idle[core];
+// The oldest cores of the present hearth, and then the idlest of the others.
+std::vector<uint32_t> Planner::hearth_of(size_t size, std::span<const double> idle) const {
+  std::vector<uint32_t> hearth = hearth_;
+  while (hearth.size() < size) {
+    uint32_t best = 0;
+    double best_idle = -1;
+    for (const uint32_t core : cores_) {
+      if (idle[core] <= best_idle + kEven || std::ranges::count(hearth, core) > 0) continue;
+      best = core;
+      best_idle = idle[core];
+    }
+    hearth.push_back(best);
   }
-  hearth_.push_back(best);
-  roomy_plans_ = tight_plans_ = 0;
-}
-
-void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
-  const size_t smaller = hearth_.size() - 1;
-  if (smaller == 0) return;
-  const double cheaper = 1 - kSaving / static_cast<double>(smaller);
-  const double load = cheaper * total_load(dwellers);
-  size_t size = hearth_size_for(load + kMargin, busy_share(dwellers, cores_.size()), hearth_.size());
-  roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
-  if (roomy_plans_ < kPatience) return;
-  roomy_plans_ = 0;
-  // A few large processes may need more cores than their total load does, and they save little by sharing
-  // one.
-  for (; size <= smaller; ++size) {
-    std::vector<Dweller> gathered = dwellers;
-    if (settle(gathered, {hearth_.data(), size}) > kFull + kMargin) continue;
-    dwellers = std::move(gathered);
-    hearth_.resize(size);
-    // The loads are smoothed, so they would show the saving only after the next plan had judged them.
-    for (Dweller& dweller : dwellers) dweller.load *= cheaper;
-    return;
-  }
+  hearth.resize(size);
+  return hearth;
 }
 
 }  // namespace nearwire::agent

@@ -1,27 +1,28 @@
 // Chooses the home cores of a host's processes. It makes no system call, so tests can drive it.
 //
-// A host that is well below saturation spreads its services over every core, and then spends most of its CPU
-// time waking idle cores and refilling their caches. The same work costs far less on a few busy cores. So the
-// planner gathers processes on as few cores as their measured load needs, and leaves the rest idle:
+// A host that is well below saturation spreads its services over every core, and then spends much of its CPU
+// time waking idle cores. So the planner gathers processes on a few cores, the hearth. One rule sizes it:
 //
-// - The cores in use are the hearth. It grows at once when a core is full. Otherwise it changes only after
-//   the load has stayed high or low.
-// - Each process gets one core of the hearth, or several if it needs more than one.
-// - A process keeps its home unless a move evens out the load, since a move empties its caches.
-// - The longer the processes' turns, the less of each core they may fill. A turn then waits about as long for
-//   its core whatever the work is.
-// - One free core stays out of the hearth, for the host's other work. When the load outgrows the rest, nobody
-//   has a home.
-// - The exception is a mesh of many small processes with short turns, which gets far more done at home even
-//   on a full host. Its hearth is then overfull. On a host of four to six cores, it takes the last one too.
-// - Threaded processes, and those with long turns, gain by keeping to a core and little by sharing it.
-//   Their hearth is as wide as it can be.
-// - A mesh of threaded processes keeps its homes on a full host too, on every core, but each may still leave.
-// - A crowd of many more processes than cores shares one home, the whole hearth, until the host is full.
-//   If its bytes mostly use TCP, it takes the last core too when it needs that, on a host of any size.
+//     A turn may wait 55 us for its core, on average.
+//
+// With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is
+// about T * b^k / (1 - b). The hearth is the first of these that keeps to the rule:
+//
+// 1. At a light load: one core, or three that a mesh shares.
+// 2. The fewest cores of which each process has its own. It gets several only if it needs them. A crowd of
+//    processes skips this step.
+// 3. The fewest cores that all share. That costs more, since processes move between caches.
+//
+// One free core stays out, for the host's other work. If nothing fits, nobody has a home. The rule has two
+// exceptions:
+//
+// - Turns would wait in any case on a host that would be full without homes. So a mesh is then spread over
+//   all cores.
+// - Threads wake each other. So they gain by keeping to one core, and little by sharing it with another
+//   process. A host that is mostly threaded is spread over all cores that may be homes.
 //
 // A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
-// except by really working. journal/sizing-the-hearth.md has the measurements behind the constants.
+// except by really working. journal/one-rule-for-placement.md has the measurements.
 #pragma once
 
 #include <cstdint>
@@ -36,7 +37,6 @@ struct Dweller {
   std::vector<uint32_t> home;  // the planner reads and changes this
   double turn_rate = 0;        // turns a second. A turn is the work between two waits
   bool is_threaded = false;    // several of its threads use rings
-  double ring_share = 1;       // of the bytes that it has written lately
 };
 
 // Plans for processes that may all run on the same cores.
@@ -49,25 +49,27 @@ class Planner {
   // `idle` gives each core's share of idle time, by core number, over the time that the loads cover.
   void plan(std::vector<Dweller>& dwellers, std::span<const double> idle);
 
-  [[nodiscard]] bool is_overfull() const { return is_overfull_; }
+  [[nodiscard]] bool is_overfull() const { return shape_.is_overfull; }
 
  private:
-  bool share_hearth(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t most);
-  bool grow_and_settle(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t wanted,
-                       size_t most);
+  struct Shape {
+    size_t cores = 0;
+    bool is_shared = false;    // every home is the whole hearth
+    bool is_overfull = false;  // leaving it gains nothing
+
+    bool operator==(const Shape&) const = default;
+  };
+
+  [[nodiscard]] Shape choose(const std::vector<Dweller>& dwellers, std::span<const double> idle,
+                             double recent) const;
   void leave_occupied_core(const std::vector<Dweller>& dwellers, std::span<const double> idle);
-  void add_core(std::span<const double> idle);
-  void shrink_if_roomy(std::vector<Dweller>& dwellers);
+  [[nodiscard]] std::vector<uint32_t> hearth_of(size_t size, std::span<const double> idle) const;
 
   std::vector<uint32_t> cores_;
   std::vector<uint32_t> hearth_;  // oldest first
-  int roomy_plans_ = 0;           // plans in a row at which a smaller hearth would have done
-  int tight_plans_ = 0;           // plans in a row at which the hearth was too small
-  int occupied_plans_ = 0;        // plans in a row at which other work took much of a core of the hearth
-  double last_load_ = 0;
-  double wide_load_ = 0;      // the last for which a wide hearth was planned. It fades with each plan
-  bool is_shared_ = false;    // every home is the whole hearth
-  bool is_overfull_ = false;  // as of the last plan
+  Shape shape_;
+  double highest_work_ = 0;  // of late, as a load on one core
+  int occupied_plans_ = 0;   // plans in a row at which other work took much of a core of the hearth
 };
 
 }  // namespace nearwire::agent

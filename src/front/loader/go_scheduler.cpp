@@ -146,19 +146,30 @@ bool are_rings_busy(int64_t now) {
   return silence <= kLately || (silence <= kLongestHold && now - poll_ended_at.load() <= kLongestSilence);
 }
 
+// The monitor never has a home. A turn that has fallen silent may be a fan-out or a collection, which needs
+// many cores at once.
+void leave_home_if_silent() {
+  const int64_t heard_at = std::max({wrote_at.load(), poll_ended_at.load(), spell_began_at.load()});
+  if (guest::rough_now() - heard_at > kLongestSilence && !do_all_sleep()) guest::leave_home();
+}
+
 std::optional<long> take_nap(const guest::Call& call) {
   const timespec& asked = *guest::pointer<timespec>(call.arg[0]);
   const int64_t now = guest::rough_now();
   const bool is_monitor = &this_thread() == monitor.load();
+  if (is_monitor) leave_home_if_silent();
   // The monitor's naps grow while it finds nothing to do, and would have begun anew after an idle spell.
   const bool begins_anew = is_monitor && now - idle_until.load() < 4 * kLately;
   const int64_t length = begins_anew ? kShortNap : asked.tv_sec * guest::kSecond + asked.tv_nsec;
   if (length > kShortNap) return {};
   if (!are_rings_busy(now)) return begins_anew ? std::optional((guest::nap(length), 0L)) : std::nullopt;
-  if (length == kShortNap && monitor.load() == nullptr) monitor.store(&this_thread());
+  if (length == kShortNap && monitor.load() == nullptr) {
+    monitor.store(&this_thread());
+    guest::step_out();
+  }
   const bool stretches = now - monitor_woke_one_at.load() > kLately;
   wakes.watch_during([&] {
-    if (is_monitor && stretches && watchdog.open()) return await_watchdog();
+    if (is_monitor && stretches && watchdog.open()) return await_watchdog(), leave_home_if_silent();
     const timespec time{0, stretches ? kStretchedNap : length};
     guest::sys(SYS_futex, &nappers, FUTEX_WAIT_PRIVATE, 0, &time);
   });
@@ -181,6 +192,7 @@ bool is_runtimes_poll(const guest::Call& call) {
 
 // Whatever this misses, the runtime finds in the blocking poll that it makes before it goes idle.
 long poll_before_parking(const guest::Call& call, Thread& thread) {
+  if (&thread == monitor.load()) guest::stay_free(thread);
   guest::WaitState& state = thread.waits;
   state.polls_loosely = true;
   long count = guest::try_short_wait(call, thread);
@@ -241,7 +253,6 @@ std::optional<long> take_scheduler_call(const guest::Call& call) {
 void follow_go_scheduler(int release) {
   is_go_program = true;
   yields_in_polls = release < kFirstToPollAlone;
-  guest::refuse_placement();  // a collection or a fan-out needs many cores at once
 }
 
 extern "C" long nearwire_watch_short_write(const guest::Call& call, Thread& thread) {

@@ -21,10 +21,8 @@ constexpr int64_t kReviewInterval = 10 * kMillisecond;
 constexpr int64_t kFirstReview = 100 * kMillisecond;
 constexpr int64_t kAgentsSilence = kSecond;
 constexpr uint32_t kPlansBetweenLooks = 4;
-// A late turn adds this to a thread's lateness, or twice this if it is twice as late. Any other takes 1 away.
-// So the process leaves after a few late turns in a row, but not for one stall of the whole machine.
-constexpr uint32_t kLatenessOfATurn = 4;
-constexpr uint32_t kMostLateness = 20;
+// The process leaves when a late turn follows another within this many, so not for one stall of the machine.
+constexpr uint32_t kTurnsOnProbation = 4;
 // The process stays away for twice as long whenever it has to leave again within as long as it was away.
 constexpr int64_t kShortestAbsence = 20 * kMillisecond;
 constexpr int64_t kLongestAbsence = 2 * kSecond;
@@ -40,7 +38,6 @@ constexpr int64_t kCrampedPercent = 80;
 
 constinit struct {
   Lock lock;
-  bool refuses_placement;
   bool has_residents;    // some thread may be at home or in a seat
   uint32_t stay;         // rises whenever `taken` changes
   int birth_credit;      // it changes without the lock, since a race loses only a little
@@ -202,7 +199,7 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
 
 // Whether an agent places the process, and the process may follow it. If not, it has left.
 bool may_be_placed(int64_t now) {
-  if (household.refuses_placement) return false;
+  if (!placement_is_allowed) return false;
   const uint32_t plan = mailbox->home.plan.load();
   if (plan != household.plan) household.plan_seen_at = now;
   household.plan = plan;
@@ -269,7 +266,7 @@ void note_seat(Thread& thread) {
 
 }  // namespace
 
-void review_home(Thread& thread, uint64_t delay) {
+void review_home(Thread& thread, bool is_late) {
   HomeState& own = thread.waits.home;
   if (own.review_at == 0) {
     add_birth_credit(2);
@@ -278,14 +275,9 @@ void review_home(Thread& thread, uint64_t delay) {
   }
   // A late turn counts only if leaving could help. Otherwise the process would stay away from a machine that
   // is full, or slow to wake its cores, which is where a home gains most.
-  if (delay >= kLateTurn && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0) {
-    // A pool's turns are spread over its threads, so each would be slow to notice.
-    own.lateness +=
-        (own.has_company ? kMostLateness / 2 : kLatenessOfATurn) * std::min<uint64_t>(delay / kLateTurn, 2);
-  } else if (own.lateness > 0) {
-    --own.lateness;
-  }
-  const bool is_too_late = own.lateness >= kMostLateness;
+  const bool counts = is_late && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0;
+  const bool is_too_late = counts && own.lateness > 0;
+  own.lateness = counts ? kTurnsOnProbation : std::max(own.lateness, 1U) - 1;
   if (own.has_company && is_resident(thread) && !own.is_seated)
     own.review_at = __atomic_load_n(&household.review_at, __ATOMIC_RELAXED);
   if ((!is_too_late && own.turn_began_at < own.review_at) || !household.lock.try_lock()) return;
@@ -293,11 +285,7 @@ void review_home(Thread& thread, uint64_t delay) {
   __atomic_store_n(&household.review_at, own.review_at, __ATOMIC_RELAXED);
   const int64_t now = rough_now();
   note_company(own, now);
-  if (own.has_company && !mailbox->home.cores.empty() && is_cramped(now)) stay_away(now);
-  if (is_too_late) {
-    own.lateness = kMostLateness / 2;
-    stay_away(now);
-  }
+  if ((own.has_company && !mailbox->home.cores.empty() && is_cramped(now)) || is_too_late) stay_away(now);
   follow_plan(thread, now);
   note_seat(thread);
   household.lock.unlock();
@@ -320,10 +308,6 @@ void leave_seat(Thread& thread) {
   const Locked locked(household.lock);
   release_self(thread);
   thread.waits.home.is_seated = false;
-}
-
-void refuse_placement() {
-  household.refuses_placement = true;
 }
 
 void leave_home() {

@@ -31,27 +31,28 @@
 
 namespace nearwire::guest {
 
-// A turn is late if its bytes waited this long for it, or if the turn before took four times as long.
-inline constexpr uint64_t kLateTurn = to_ticks(700 * kMicrosecond);
+// A turn is late if its bytes waited this long for it, or if the turn before took as long. A shorter limit
+// has processes leave in ordinary bursts, and their moves then lengthen the tail.
+inline constexpr uint64_t kLateTurn = to_ticks(3 * kMillisecond);
 
-// Where several threads of a process wait for rings, as in a pool of workers, one also sleeps elsewhere
-// between its waits, so its turns' lengths say nothing. Its bytes may wait this many times as long, since it
-// also queues behind the others. What shows that such a process needs more cores is its CPU time.
-inline constexpr int64_t kPatienceInCompany = 2;
+// NEARWIRE_HOMES=0 clears this. The process then takes no home and no seat, so it pays for waking idle cores
+// and never queues beside one. See journal/one-rule-for-placement.md.
+[[gnu::visibility("hidden")]] inline bool placement_is_allowed = true;
 
-void review_home(Thread& thread, uint64_t delay);
+void review_home(Thread& thread, bool is_late);
 
 // At the end of a wait for rings. The wait was entered at `entered_at`, and the oldest bytes that it found
 // arrived at `ready_at`. All three are ticks of the guest's clock.
 inline void begin_turn(Thread& thread, int64_t entered_at, uint64_t ready_at, int64_t now) {
   HomeState& own = thread.waits.home;
   const int64_t age = now - static_cast<int64_t>(std::min<uint64_t>(ready_at, now));
-  const int64_t long_turn = (entered_at - std::exchange(own.turn_began_at, now)) / 4;
+  const int64_t long_turn = entered_at - std::exchange(own.turn_began_at, now);
   ++own.turns;
   if (age < word(kLateTurn) && long_turn < word(kLateTurn) && own.lateness == 0 && now < own.review_at)
     return;
-  review_home(thread, own.has_company ? age / kPatienceInCompany
-                                      : std::max<int64_t>({std::min(age, now - entered_at), long_turn, 0}));
+  // One of a pool's threads also sleeps elsewhere between its waits, so its turns' lengths say nothing.
+  const int64_t delay = own.has_company ? age : std::max(std::min(age, now - entered_at), long_turn);
+  review_home(thread, delay >= word(kLateTurn));
 }
 
 // When a thread of a process with several wakes a peer. A pool's worker may write and never wait for a ring.
@@ -63,15 +64,17 @@ inline void note_waking(Thread& thread) {
   const auto now = static_cast<int64_t>(ticks_now());
   if (now < own.review_at) return;
   own.turn_began_at = now;
-  review_home(thread, 0);
+  review_home(thread, false);
+}
+
+// Before a wait that must not move the thread in.
+inline void stay_free(Thread& thread) {
+  thread.waits.home.review_at = INT64_MAX;
 }
 
 // For the calling thread. Both ends of a connection give the same `number`.
 void take_seat(Thread& thread, uint64_t number);
 void leave_seat(Thread& thread);
-
-// Before the program starts. The process then takes no home and no seat.
-void refuse_placement();
 
 // Before a call that reads or sets an affinity or a policy, or starts a child or a program.
 void leave_home();

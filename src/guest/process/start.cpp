@@ -1,5 +1,6 @@
 // What the guest does as a program starts.
 #include "guest/guest.hpp"
+#include "guest/link/home.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/process/detaching.hpp"
@@ -33,6 +34,7 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
     if (equal(*entry, "NEARWIRE_EAGER=wait")) eager = every_call_waits = true;
     if (equal(*entry, "NEARWIRE_EAGER=patient")) eager = every_call_waits = waits_are_patient = true;
+    if (equal(*entry, "NEARWIRE_HOMES=0")) placement_is_allowed = false;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
   adopt_inherited_sockets();
