@@ -78,7 +78,10 @@ A variant with three rounds of migrations showed it once in 4 runs with the watc
 all recalled within 0.1 s of each other, and their goroutines still waited in the poller. So an edge was lost round a recall. The guest then dropped a recall's edge if it had reported the ring's, and it no longer does in a process with threads.
 With that change the variant passed 12 runs of 12. That does not show that the stall is gone, nor why it came only with the watchdog.
 
+By reading, the two fit. Go's poller reports a ring's bytes, and their goroutine reads later. If the ring is frozen by then and its bytes are still on their way, the read gets `EAGAIN`, and only the recall's edge can wake it.
+A held wake-up lengthens just that gap. The watchdog cannot itself hold a thread for over 50 ms. The test has since passed 14 times of 14 with both Go releases, at a load average of about 70. The old rule was not put back to see it fail.
+
 ## What is left
 
-**The goal of 1.7 is missed.** In one profile of the mesh, the bell took 10% of the services' time, the runtime's futexes and naps 7%, yields 3% and setting the timer 2%.
+**The goal of 1.7 is missed** without [homes](one-rule-for-placement.md#go). In one profile of the mesh, the bell took 10% of the services' time, the runtime's futexes and naps 7%, yields 3% and setting the timer 2%.
 A thread that is always in some other call, such as `wait4`, keeps its program from ever counting as idle.

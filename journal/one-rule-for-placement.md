@@ -1,90 +1,104 @@
 # One rule for placement
 
-**The rule below is built, and is not in the product.** It gains about as much as the planner that it would replace, with 9 constants for 36. Its tail is shorter in one of five cases and longer in three.
-[one-rule.patch](alternatives/placement/one-rule.patch) applies to 616cd5f0. It has the planner, its tests, the manual's text, the probe `wake.c` and the script `trial.py` behind the figures.
-[The switches](alternatives/placement/one-rule-switches.patch) for the other designs apply to 9a166c0e.
+**A turn may wait 55 µs for its core, on average.** The planner that applies this has 19 constants for 36, and 235 lines for 330. It follows [a rule that did not measure better](the-square-root-rule.md).
 
-A figure is the gain in requests per CPU-second over TCP's, and then p99 over TCP's. Each path had a fresh lab and a cold start, on 8 cores of a KVM guest with AMD EPYC cores.
+A figure is the gain in requests per CPU-second over TCP's, and then p99 over TCP's. All are from 8 cores of a quiet KVM guest with AMD EPYC cores, at 40% of TCP's peak unless said, with two or three benchmarks side by side.
 
-## The problem
+## A grid before a rule
 
-The planner has 36 constants, and exceptions for crowds, threaded processes, meshes, small hosts and bytes on TCP. Go gets no home at all, and several workloads have a longer tail than on TCP.
+Earlier rules were guessed and then timed whole. This time [a patched planner](alternatives/placement/grid.patch) read its shape from a file, and [a script](alternatives/placement/grid.py) took one running lab through the shapes in shuffled order, for 1.3 s each.
+The build had [claims](birth.md), so nearly all bytes were on rings. These are means of three runs for Larkspur. The last two columns have two runs, since 113 s were stolen in the third.
 
-## The roofline
-
-Eight threads passed a token round by eventfds and epoll. These are five runs on a busy machine, so the first row is probably too high for a quiet one.
-
-| A hop | CPU time | Duration |
-|---|---|---|
-| To an idle core | 35 to 38 µs | 69 to 82 µs |
-| On one core, under `SCHED_BATCH` | 4.0 to 5.1 µs | 4.0 to 5.5 µs |
-
-So a home saves a turn about 30 µs at most. Touching 32 KiB in each turn changed neither row. By calculation, work with turns of T at home can gain 1 + 30 µs / T from placement.
-That is 2.2 for Larkspur's 25 µs, 1.3 for 100 µs, and under 1.07 beyond 440 µs.
-
-## The rule
-
-**A home has cores for the work that comes in any 440 µs: its mean and two standard deviations.** For processes of loads L whose turns last T, that is ΣL + 2√(ΣLT / 440 µs).
-The constant was calculated to give about the old planner's sizes, and was not tuned.
-
-- Each process takes the first core that has room by the rule. So short and long turns sort themselves, and the hearth has no size to choose.
-- Where cores are too few, the longest turns share one home, which the same rule sizes. That replaces the crowd.
-- A host that would be full without homes is spread over every core.
-- No core gets over three fifths of a load above 0.3 cores. That was added after one home had twice TCP's p99 at 10%.
-
-The planner keeps no state, and has about 200 lines for 330. `NEARWIRE_HOMES=0` refuses a home. `NEARWIRE_HOMES=tight` doubles the 440 µs, and gives a Go program a home.
-
-## Against the present planner
-
-These are three rounds of 1.5 to 3 s on a quiet machine, with two benchmarks side by side and at most 0.01 cores stolen.
-
-| Work | The present planner | Homes | The rule | Homes |
+| Homes | Larkspur at 10% | At 40% | 110 VMs | `dense` |
 |---|---|---|---|---|
-| Larkspur at 10% | 1.51, 1.45, 1.68; 1.20, 1.12, 1.08 | 3 | 1.54, 1.39, 1.97; **1.96, 1.84, 1.37** | 2 |
-| At 40% | 2.79, 2.49, 2.36; 1.43, 1.61, 2.22 | 2 | 2.33, 2.51, 2.55; 1.06, 1.22, 1.41 | 2 or 3 |
-| At peak | 8.11, 6.92, 7.18; 0.20, 0.16, 0.18 | 7 | 7.13, 7.61, 7.61; 0.13, 0.13, 0.21 | 8 |
-| 110 VMs at 40% | 1.88, 2.34, 2.22; 0.77, 0.73, 0.57 | 3 or 4, shared | 2.09, 2.76, 2.58; **1.83, 2.10, 1.32** | 2 or 3 |
-| JVMs at 40% | 1.62, 1.50, 1.50; 0.74, 0.85, 0.88 | 7 | 1.66, 1.43, 1.32; **0.98, 1.03, 1.12** | 5 to 7 |
-| Go at 40%, with no homes for Go | 1.22, 1.42, 1.18; 0.61, 0.36, 0.66 | | 1.26, 1.28, 1.25; 0.49, 0.47, 0.60 | |
-| Go at 40%, with `tight` | | | 2.00, 2.03, 1.87; 1.01, 0.70, 1.08 | 5 |
+| None | 1.45; 0.74 | 1.60; 0.55 | 1.44; 0.68 | 1.10; 0.71 and 0.94; 10.6 |
+| The old planner | 2.07; 1.01 | 2.88; 1.24 | 2.08; 1.01 | 1.23; 0.88 and 1.09; 1.05 |
+| One core | 2.78; 1.56 | | | |
+| One each of two | 2.40; 0.96 | 2.87; 1.25 | 2.82; 1.56 | |
+| The same, and nobody leaves | 2.24; 1.26 | **3.06; 0.93** | | |
+| One each of three | 2.20; 0.82 | 2.66; 0.62 | 2.57; 0.94 | If nobody leaves: 1.77; 12 and 1.66; 6.3 |
+| One each of four | 2.24; 0.64 | 2.32; 0.59 | 2.38; 0.69 | 0.92; 163 and 1.13; 9.3 |
+| One each of six | | | | 1.33; 4.2 and 1.05; 3.9 |
+| All share two | 2.42; 0.74 | If nobody leaves: 2.91; 1.11 | If nobody leaves: 2.24; 4.9 | |
+| All share three | **2.15; 0.56** | 2.47; 0.59 | 2.33; 0.75 and 2.14; 2.95 | |
+| All share four | | 2.20; 0.49 | 2.02; 0.69 | 1.46; 1.36 and 1.62; 1.19 |
+| All share five | | | | 1.22; 5.8 and 1.20; 1.47 |
+| All share six | | | | 1.34; 0.69 and 1.27; 3.9 |
 
-**Neither planner meets Larkspur's goals from a cold start,** which are 2.8; 0.9 at 40% and 2.0; 1.0 at 10%. The rule was not timed on 32 cores or beside a busy neighbour, and on 4 only among the disturbed rounds below.
+A window of `dense` may or may not hold a step of its deploy, so its tails are rough. The grid showed three things:
 
-## Go's fan-outs
+- **Leaving made part of the tail that it was meant to cure.** At 40%, processes that never left gained more and had a shorter p99 in each of the three runs. A turn was late after 0.7 ms, which ordinary bursts reach. It is now 3 ms, and two late turns replace an account with three weights.
+- **One figure orders the tails:** T × b^k / (1 − b), for turns of T on cores that are busy for a share b, in homes of k. With turns estimated from the loads, p99 passes TCP's at about 50 µs. Erlang's formula promises a shared home under half of that wait, but the kernel does not keep one queue.
+- **A load goes with about the fourth root of its cores.** The powers were 0.2 to 0.47. So the planner can judge a shape that it is not in.
 
-With homes by default, [the fan-out probe](alternatives/fan-out/fan.go) took these times in µs, as median and p99, in runs of 2 s.
+## Why a dense host gains so little
 
-| The handler | TCP | No home | A home |
+A trace of the scheduler, with claims and five shared homes, had 48,000 turns a second of 67 µs each, where TCP had 55,000 of 73. Tracing and the machine's other work lengthened both. A regression of each turn's length gave these parts.
+
+| Part | µs | Share of turns | TCP's µs |
 |---|---|---|---|
-| Always 2.7 ms, in eight parts | 855; 1,724 | 1,120; 2,356 | 954; 1,411 |
-| The same at one request in 40, twice | 835; 1,189 and 867; 1,141 | 1,166; 1,873 and 1,169; 2,788 | **2,612; 2,830 and 2,632; 3,102** |
-| A spin for another goroutine, at one in 40 | 322; 613 | 519; 825 | 544; **11,117** |
+| Any turn | 37 | All | 37 |
+| It began on an idle core | 9 | 40% | 9 |
+| A write that wakes an idle core | 36 | 37% | 42 |
+| One that queues on another core; on its own | 22; 20 | 21%; 37% | 42; 26 |
 
-A process that always fans out has long turns, so the rule gives it no home. **A rare fan-out hides in the mean,** and runs on one core. So the patch keeps Go's homes behind the setting.
-A cure would be for the loader to leave the home when Go's monitor finds a turn silent. That was not built.
+**So waking idle cores is about 10 µs of 67.** The rest is a process that finds every cache cold, since 440 of them take 110 turns a second each. The library's own code had a quarter of the busy samples. Batches cannot form at that rate, so no bell is held and no yield is tried.
+The host also opens three connections for every four requests, which Larkspur with one worker does not. With three cores kept full, at 6 to 12 times TCP's p99, the gain is 1.7. **That is the roofline of placement there,** and at TCP's tail it is about 1.3 to 1.5. The goal of 1.6 needs cheaper cold turns.
+In the third second of a cold start that run gained 0.85, with the agent at 0.42 cores and channels still being made. A process has no home before it has waited for rings for 0.1 s.
 
-## The other designs
+## Against the old planner
 
-These ran in two rounds with four benchmarks side by side, and **up to 2.9 of each 8 cores were stolen.** Their tails say next to nothing, so only gains are given.
+Each figure is one round of 2 to 6 s from a cold start, without claims. There most of Larkspur's connections are still being paired, so both planners are well below the grid. This was the rule's first form, which differs from the last in the two rows that are marked.
 
-| Design | Larkspur at 40% | Go at 40%, with homes |
+| Work | The old planner | The rule |
 |---|---|---|
-| No homes | 1.67, 1.41 | 1.36, 1.17 |
-| The rule | 1.87, 1.43 | 1.97, 1.62 |
-| One shared home for all, of the rule's size | 1.81, 1.78 | 1.35, 1.53 |
-| Single cores only, and no home for the rest | | 1.25, 1.18 |
-| A single core for everybody, whatever the rule says | | 1.71, 1.46 |
+| Larkspur at 10%, **with two shared cores** | 1.59, 1.42, 1.72; 1.11, 1.06, 1.21 | 1.49, 1.32, 1.54; 1.31, 1.43, 1.45 |
+| At 40% | 2.80, 2.34, 2.23; 1.61, 1.68, 1.98 | 2.54, 2.64, 2.29; 1.20, **5.06**, 1.27 |
+| At 75%; at peak | 2.43; 0.09 and 6.65; 0.18 | 2.71; 0.07 and 8.95; 0.10 |
+| The second after a step from 10% to 100% | 1.54, 1.73; 0.12, 0.04 | 1.63, 1.72; 0.27, 0.09 |
+| On 4 cores, at 10% and 40% | 1.12; 1.42 and 1.81; 0.88 | 1.11; 1.38 and 1.87; 0.88 |
+| 85% local, migrating, on 4 cores a host | 1.45; 1.43 | 1.47; 1.21 |
+| 110 VMs and twice `dense`, **with single cores** | 1.66, 1.38, 1.11; 0.85, 1.13, 2.04 | 1.84, 1.31, 1.13; 1.31, 2.20, 6.06 |
+| JVMs, at 40% and at peak | 1.35; 1.56 and 1.60; 0.66 | 1.39; 0.87 and 1.90; 0.56 |
+| Node, likewise | 1.29; 1.00 and 1.34; 0.81 | 1.35; 0.71 and 1.21; 0.80 |
+| The stock shop | 1.16; 0.92 | 1.23; 1.18 |
+| The chain of six, at 40% and at peak | 1.72; 0.88 and 1.60; 0.64 | 1.70; 1.21 and 1.58; 0.65 |
 
-In the same rounds the rule gained 1.07 and 0.96 on the dense host, against the present planner's 0.97 and 0.90. For the stock shop, with homes for Go, it was 1.06 and 1.10 against 1.15 and 0.99.
-For two migrating hosts of 4 cores it was 1.25 and 1.41 against 1.06 and 1.50.
+The 5.06 was not traced. A wait of 85 µs, timed in the same rounds, gained no more and had a longer tail in most.
+
+## Go
+
+A Go program had no home, because a rare fan-out ran on one core. Now its monitor, which never has one, takes the process out when a turn has written nothing for 0.25 ms.
+
+| Work | Before | [The watchdog](a-watchdog-for-go.md) alone | With homes |
+|---|---|---|---|
+| `net/http` mesh at 10% | 1.35; 0.79 | 1.56; 0.96 | 1.64; 0.97 |
+| At 40%, twice | 1.37, 1.31; 0.52, 0.52 | 1.58, 1.65; 0.59, 0.50 | 1.73, 1.76; 0.56, 0.51 |
+| At peak | 1.48; 0.78 | 1.50; 0.77 | 1.52; 0.72 |
+| gRPC mesh | 1.29; 0.34 | 1.38; 0.35 | 1.37; 0.34 |
+| One `net/http` pair | 1.75; 0.88 | | 2.03; 0.93 |
+| Pairs at peak: frames, `net/rpc`, `net/http` | 5.32, 2.19, 1.67 | | **4.45, 2.11, 1.51** |
+
+| Median µs of [a handler](alternatives/fan-out/fan.go) | TCP | The watchdog alone | With homes |
+|---|---|---|---|
+| 2.7 ms in eight parts, at one request in 40; in 400 | 1,567; 1,552 | 1,764; 1,804 | 1,854; 1,820 |
+| A spin for another goroutine, at one in 40 | 230 | 446 | 439 |
+| A deadline that is moved to 2 ms | 2,357 | 2,361 | 2,361 |
+
+So a home adds next to nothing to a rare fan-out, which it used to treble. The watchdog's 0.2 to 0.3 ms remains.
 
 ## Wrong guesses
 
-- **That a host is full when its load and its saved wake-ups exceed its cores by a tenth.** Stolen time lowers the measured load, and the peak then gained 2.8 to 4.1 against 3.8 to 7.7. Comparing with the cores that homes may use, with hysteresis, mended that.
-- **That single cores would serve 110 VMs if they were roomy enough.** They gain 11 to 18% over a shared home, and more than double its p99. The old exception for crowds is real, and the mean turn does not show it.
-- **That two cores are enough at 10%.** The third shortened p99 in all three rounds, at no clear cost.
+- **That the rule would make the exception for crowds needless.** In the grid, 110 VMs did best on single cores. From a cold start, and on the dense host, they again had up to three times the tail of a shared home. This is the third time that it has been measured.
+- **That two shared cores are enough at 10%.** They are once rings carry everything. From a cold start the third shortened p99 in all three rounds.
+- **That a peak which fades by 7% at each plan is patient enough.** A test with a load that wavered by a tenth changed the hearth at every other plan.
 
-## What to try next
+## What went
 
-Both of Larkspur's losses look like bursts: a request's calls come together, where the rule takes turns to be independent. The variance should be measured and not derived from the mean turn.
-Guests already know how long each turn's bytes have waited, but feedback from waits must not mistake stolen time for queueing. The setting for Go would work with the present planner too, and has not been timed with it.
+The share of bytes on rings, the wait that shrank on larger hosts, the counts of tight and roomy plans, and the three rules for taking the last core. Bytes on TCP make turns longer, which the rule sees.
+
+## The bursts under migration
+
+With 240 migrations a minute, two runs had a p99 of 6 and 12 ms against TCP's 2 and 3, and a p99.9 of 36 and 42 ms against 7 and 37. The longest pauses were 60 and 102 ms, against 11 and 54.
+**The guess was a retransmission timer,** since 200, 400 and 800 ms add up to the 1,400 that had been seen. But no VM's kernel counted a timeout in three runs, and no link dropped more than about one frame for each VM, on either path.
+So the tail here was of the size of the lab's own pauses. No burst of seconds came, and those of 1,400 ms, which were seen while up to half of the cores were stolen, are still not explained.
