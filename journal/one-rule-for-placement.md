@@ -27,7 +27,7 @@ The build had [claims](birth.md), so nearly all bytes were on rings. These are m
 
 A window of `dense` may or may not hold a step of its deploy, so its tails are rough. The grid showed three things:
 
-- **Leaving made part of the tail that it was meant to cure.** At 40%, processes that never left gained more and had a shorter p99 in each of the three runs. A turn was late after 0.7 ms, which ordinary bursts reach. It is now 3 ms, and two late turns replace an account with three weights.
+- **Leaving made part of the tail that it was meant to cure.** On two cores at 40%, processes that never left had a shorter p99 in each of the three runs, and gained more in two. In roomier shapes they had a somewhat longer one. A turn was late after 0.7 ms, which ordinary bursts reach. It is now 3 ms, and two late turns replace an account with three weights.
 - **One figure orders the tails:** T × b^k / (1 − b), for turns of T on cores that are busy for a share b, in homes of k. With turns estimated from the loads, p99 passes TCP's at about 50 µs. Erlang's formula promises a shared home under half of that wait, but the kernel does not keep one queue.
 - **A load goes with about the fourth root of its cores.** The powers were 0.2 to 0.47. So the planner can judge a shape that it is not in.
 

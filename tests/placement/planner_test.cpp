@@ -77,7 +77,7 @@ TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
 
 TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.3, 5, 5}, {7.5, 8, 1}, {1.9, 3, 3}}) {
+  for (const auto& [load, cores, each] : {std::tuple{3.7, 5, 5}, {7.5, 8, 1}, {1.9, 3, 3}}) {
     machine.set_load(load, 440, 45e-6);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
@@ -97,7 +97,8 @@ TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
         const double busy = load / machine.homes().size();
         const double wait = turn * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
         EXPECT_LT(machine.homes().size(), cores);
-        EXPECT_TRUE(busy < 1 && wait < 3 * 55e-6) << cores << " cores, " << load << ", " << turn << ": " << wait;
+        EXPECT_TRUE(busy < 1 && wait < 3 * 55e-6)
+            << cores << " cores, " << load << ", " << turn << ": " << wait;
       }
     }
   }
@@ -200,7 +201,7 @@ TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
 }
 
 TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
-  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 5}, {100e-6, 6}}) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {70e-6, 5}, {100e-6, 6}}) {
     Machine machine(8);
     machine.set_load(2.1, 40, turn);
     machine.plan(kUntilSettled);

@@ -169,7 +169,8 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   // What the load would be in that shape, over the present one.
   const auto change = [&](Shape shape) {
     const size_t present = shape_.cores > 0 ? shape_.cores : cores_.size();
-    return shape == shape_ ? 1 / kLeeway : recent * std::min(spreading(shape.cores) / spreading(present), 1.0);
+    return shape == shape_ ? 1 / kLeeway
+                           : recent * std::min(spreading(shape.cores) / spreading(present), 1.0);
   };
   const auto load_in = [&](Shape shape) { return change(shape) * demand.load; };
   const auto has_room = [&](Shape shape) {

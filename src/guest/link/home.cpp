@@ -275,7 +275,8 @@ void review_home(Thread& thread, bool is_late) {
   }
   // A late turn counts only if leaving could help. Otherwise the process would stay away from a machine that
   // is full, or slow to wake its cores, which is where a home gains most.
-  const bool counts = is_late && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0;
+  const bool counts =
+      is_late && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0;
   const bool is_too_late = counts && own.lateness > 0;
   own.lateness = counts ? kTurnsOnProbation : std::max(own.lateness, 1U) - 1;
   if (own.has_company && is_resident(thread) && !own.is_seated)
