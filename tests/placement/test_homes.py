@@ -381,7 +381,7 @@ def test_threads_that_fill_their_home_leave_it_with_no_help_from_the_agent(lab, 
 
 def test_a_go_program_has_a_home_that_no_child_meets_until_it_computes(lab, tmp_path):
     env = os.environ | {"CGO_ENABLED": "0", "GOCACHE": str(BUILD / "tests/go/cache"), "GOFLAGS": ""}
-    subprocess.run(["go", "build", "-o", tmp_path / "echo", SERVICE.with_name("echo.go")], env=env, check=True)
+    subprocess.check_call(["go", "build", "-o", tmp_path / "echo", SERVICE.with_name("echo.go")], env=env)
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     server = lab.serve("vm0", PORT, tmp_path / "echo", PORT, **pipes)
     lab.start("vm1", PYTHON, SERVICE, PORT, lab.addr("vm0"), **pipes)

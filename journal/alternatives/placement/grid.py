@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Usage: grid.py NEARWIRE FIRST_CPU LOAD MODES ARGUMENT...
 
-Takes one lab through the placements of grid.patch, in shuffled order, and prints each one's gain and p99 over TCP's.
+Takes one lab through the placements of grid.patch, in shuffled order.
+Prints each one's gain, and its median and p99 over TCP's.
 """
 import json
 import random
@@ -10,8 +11,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-nearwire, first, load, modes, *arguments = sys.argv[1:]
-modes = modes.split(",")
+nearwire, first, load, names, *arguments = sys.argv[1:]
+modes = names.split(",")
 random.shuffle(modes)
 modes.insert(0, "o")
 file = Path(f"/tmp/homes-mode-{first}")
@@ -19,8 +20,9 @@ file.write_text("\n".join(modes))
 loads = ",".join(f"{float(load) + index / 100:g}" for index in range(len(modes)))
 cpus = f"{first}-{int(first) + 7}"
 done = subprocess.run(
-    [nearwire, "bench", *arguments, "--cpus", cpus, "--load", loads, "--rounds=1", "--paths=tcp,nearwire", "--json",
-     "--observe", f"[ $BENCH_PATH = tcp ] || sed -i 1d {file}"], capture_output=True, text=True)
+    [nearwire, "bench", *arguments, "--cpus", cpus, "--load", loads, "--rounds=1", "--paths=tcp,nearwire",
+     "--json", "--observe", f"[ $BENCH_PATH = tcp ] || sed -i 1d {file}"],
+    capture_output=True, text=True)
 file.unlink()
 if done.returncode != 0:
     sys.exit(done.stderr[-200:])
