@@ -90,7 +90,8 @@ TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
   for (const uint32_t cores : {4, 8, 32}) {
     for (const double turn : {20e-6, 60e-6, 300e-6}) {
       Machine machine(cores);
-      for (double load = 0.05; load < cores; load *= 1.15) {
+      for (int step = 30; step > 0; --step) {
+        const double load = cores / std::pow(1.15, step);
         machine.set_load(load, static_cast<int>(5 * cores), turn);
         machine.plan(3);
         if (machine.homes().empty() || machine.planner.is_overfull()) continue;
