@@ -85,7 +85,7 @@ TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
   }
 }
 
-// The leeway of a tenth in the load can treble the wait in a shared home.
+// A hearth stands until the load and the turns are a tenth beyond it.
 TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
   for (const uint32_t cores : {4, 8, 32}) {
     for (const double turn : {20e-6, 60e-6, 300e-6}) {
@@ -95,10 +95,11 @@ TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
         machine.set_load(load, static_cast<int>(5 * cores), turn);
         machine.plan(3);
         if (machine.homes().empty() || machine.planner.is_overfull()) continue;
-        const double busy = load / machine.homes().size();
-        const double wait = turn * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
+        const double busy = load / 1.1 / machine.homes().size();
+        if (busy < 0.25) continue;  // nobody moves to a new core for so small a gap
+        const double wait = turn / 1.1 * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
         EXPECT_LT(machine.homes().size(), cores);
-        EXPECT_TRUE(busy < 1 && wait < 3 * 55e-6)
+        EXPECT_TRUE(busy < 1 && wait < 55.1e-6)
             << cores << " cores, " << load << ", " << turn << ": " << wait;
       }
     }
