@@ -335,6 +335,7 @@ HUGE_CASE(StoppedWrite, LeavesAResetToAChildForkedEarlier) {
   must(read(signal.a, scratch, 1), "read");
   const std::string bytes(64 << 20, 'x');
   writer.start([&, own = own] { return write(own, bytes.data(), bytes.size()); });
+  writer.expect_sleep_after_a_step();
   for (size_t taken = 0; taken < bytes.size() / 4 && !writer.is_stopped();)
     taken += std::max<long>(recv(peer, scratch, sizeof scratch, MSG_DONTWAIT), 0);
   writer.expect_stop();
