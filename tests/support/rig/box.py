@@ -125,7 +125,9 @@ class Host:
 
     def start_agent(self):
         [mount] = [each for each in _cgroup_mounts() if (each / "cgroup.controllers").exists()]
-        self.agent = Process(NEARWIRE, "agent", f"--set=cgroup={mount}{self.cgroup}").expect("agent_ready")
+        # As the service does. A script may have put an earlier release in NEARWIRE.
+        run(os.environ["NEARWIRE"], "tickets", "attach", f"--cgroup={mount}{self.cgroup}", check=False)
+        self.agent = Process(NEARWIRE, "agent").expect("agent_ready")
         return self.agent
 
     def stop_agent(self):
