@@ -77,7 +77,7 @@ in a blocking thread. Only a connection that closes within a second adds to the 
 Without it, a server that is passed its connections gained 0.82 against 0.94.
 
 **A busy server's children wait.** While a server forks over 50 times a second, a child that inherits its connection calls the agent only after 1,024 calls, as a program that is given one does.
-A child inherits that rate, so this needs neither the shared page nor the trials of the levels. Our first rule counted all forks, and kept a third of the calls of PostgreSQL's later backends on TCP.
+At a lower rate it waits for 64 calls, from the 33rd child on. A child inherits both figures, so this needs neither the shared page nor the trials of the levels. Our first rule asked for 1,024 calls at any rate, and kept a third of the calls of PostgreSQL's later backends on TCP.
 
 | Rejected | Why |
 |---|---|
@@ -89,7 +89,7 @@ A child inherits that rate, so this needs neither the shared page nor the trials
 ## What it costs
 
 - A process that makes both many brief connections and a few lasting ones has the agent pair the lasting ones.
-- A server that forks less often pays for a channel for each child from its sixth call.
+- A server that forks less often pays for a channel for each child that makes 64 calls, however soon that child then ends.
 - A local dialler that has not signed no longer spoils a forged entry with its numbers. It is as a remote one always was.
 - The goal of 1.2 is met only by event loops, and only from about 10 requests. Blocking threads stay on TCP below 20.
 

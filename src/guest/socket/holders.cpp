@@ -17,6 +17,7 @@ namespace {
 Atomic<uint32_t> children;
 uint32_t slots_held_off;  // by children that are starting, and by execs
 
+constexpr uint32_t kManyChildren = 32;
 // Each child puts this off by so much.
 Atomic<int64_t> busy_forking_until;
 constexpr int64_t kTimeOfFork = 20 * kMillisecond;
@@ -170,9 +171,12 @@ long Holders::close_duplicate(const Call& call, int remaining) {
 }
 
 bool forks_often() {
-  constexpr int64_t kBurst = 32;
+  return children.load() > 2 * kManyChildren;
+}
+
+bool forks_busily() {
   const int64_t until = busy_forking_until.load();
-  return until != 0 && until - rough_now() > kBurst * kTimeOfFork;
+  return until != 0 && until - rough_now() > kManyChildren * kTimeOfFork;
 }
 
 void child_is_starting() {

@@ -113,8 +113,10 @@ class Holders {
   bool is_idle_;
 };
 
-// Whether it has lately started over 50 children a second, or its parent had at its birth. Needs no lock.
+// Whether it has started many children, and lately over 50 a second. A child inherits both. They need no
+// lock.
 bool forks_often();
+bool forks_busily();
 
 // The rest need process_lock.
 

@@ -118,9 +118,9 @@ bool may_end_with(const Socket& socket) {
 }
 
 bool is_busy_with_given_sockets(const Socket& socket, uint64_t points) {
-  constexpr uint64_t kBusy = 1024;
+  const uint64_t busy = socket.holders.has_changed_hands() || forks_busily() ? 1024 : kPointsToRepayAgent;
   static constinit Atomic<uint64_t> given_traffic;
-  return may_end_with(socket) && session_is_due() && given_traffic.fetch_add(points) + points >= kBusy;
+  return may_end_with(socket) && session_is_due() && given_traffic.fetch_add(points) + points >= busy;
 }
 
 bool is_nonblocking(const Socket& socket) {
