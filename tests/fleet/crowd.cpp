@@ -114,8 +114,8 @@ class Crowd {
       if (message.kind == DatagramKind::kRoster) continue;
       nodes_.at(host).receive(datagram, agent_, steady_now());
       behind_.insert(host);
-      if (message.received == nodes_[host].directory().log_end()) behind_.erase(host);
       flush(host);
+      if (nodes_[host].is_heard()) behind_.erase(host);
     }
   }
 

@@ -78,6 +78,8 @@ size_t Simulation::connect(size_t client_vm, size_t server_vm, Traffic traffic) 
   for (const size_t vm : {client_vm, server_vm}) {
     runs[run_of(vm)].sockets.push_back(sockets.size());
     sockets.push_back({run_of(vm), traffic, now});
+    auto& registered = machines[runs[run_of(vm)].host].vms;
+    if (registered.contains(key(vm))) registered.at(key(vm)).counted = kNever;
   }
   if (traffic == Traffic::kConnecting) sockets.back().ended = now;
   if (traffic == Traffic::kBusy || sockets.back().is_bulk()) {
@@ -136,6 +138,30 @@ void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time ma
     at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); });
 }
 
+// As with a Sweeper, a VM is counted if it has made a connection, and once a minute.
+void Simulation::take_census(size_t host) {
+  Machine& machine = machines[host];
+  if (!machine.working()) return;
+  std::vector<AddressKey> peers;
+  for (auto& [key, vm] : machine.vms) {
+    if (now - vm.counted < 1min) continue;
+    vm.counted = now;
+    for (const size_t socket : runs[vm.run].sockets) {
+      if (sockets[socket].open() && sockets[socket].traffic != Traffic::kDatagrams)
+        peers.push_back(runs[sockets[socket ^ 1].run].resident.keys[0]);
+    }
+  }
+  if (options_.note_condemned && (machine.followed_vms != owners_.size() || now - machine.all_followed >= 1min)) {
+    machine.followed_vms = owners_.size();
+    machine.all_followed = now;
+    for (const auto& [address, run] : owners_) peers.push_back({0, address});
+  }
+  if (peers.empty()) return;
+  step(host, [&](Node& node, Time local) {
+    for (const AddressKey& peer : peers) node.follow(peer, local);
+  });
+}
+
 void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
   Machine& machine = machines[host];
   const auto found = machine.vms.find(vm);
@@ -177,6 +203,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
         !is_idle && (!runs[sockets[socket ^ 1].run].alive() || now - sockets[socket].heard > kTalkEvery);
   }
   Node& node = *machine.agent;
+  const size_t followed = node.followed();
   const auto consult = [&](const Address& peer, Time heard) {
     return node.consult({0, peer}, heard, local_vm(registration), local);
   };
@@ -196,7 +223,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
   const LocalVm asker = local_vm(registration);
-  if (!queries.empty()) step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
+  if (!queries.empty() || node.followed() != followed) step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
   schedule_sweep(host, vm);
 }
 

@@ -104,6 +104,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
     seeds.push_back(machines[seed].host.endpoint);
   machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
   machine.echo_replies.clear();
+  machine.all_followed = kNever;
   machine.overhears_until = machine.overhears_strays_until = kNever;
   machine.tick_at = kForever;
   step(host, [&](Node& node, Time local) {
@@ -274,6 +275,7 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   for (const SocketQuery& query : effects.queries)
     at(now + 1ms, [this, host, query] { take_query(host, query); });
   schedule_tick(host);
+  if (effects.wants_census) at(now + 1ms, [this, host] { take_census(host); }, host);
   // An agent that is reminded of a VM watches its process.
   for (const AddressRecord& record : effects.changes.records) {
     if (record.host != machine.host || record.fate != VmFate::kRunning) continue;

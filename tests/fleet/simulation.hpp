@@ -27,6 +27,7 @@ class Simulation {
     std::map<Address, Time> ping_answers{};
     std::map<Address, Time> ping_questions{};
     Time last_sweep{};
+    Time counted = kNever;  // by a census, if it has made no connection since
   };
 
   // What an agent leaves on its disk.
@@ -59,6 +60,8 @@ class Simulation {
     size_t packets = 0;  // sent and received
     std::chrono::nanoseconds work{};
     Time tick_at = kForever;
+    size_t followed_vms = 0;  // for note_condemned
+    Time all_followed = kNever;
     Time overhears_until = kNever;
     Time overhears_strays_until = kNever;
     Time sent_until{};  // a queue keeps its order, also as it drains
@@ -211,6 +214,7 @@ class Simulation {
   void register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local);
   void note_end(size_t host, size_t run);
   void suspect(size_t host, const std::set<AddressKey>& peers, Time made_from = kNever);
+  void take_census(size_t host);
   void schedule_sweep(size_t host, const AddressKey& vm);
   void sweep(size_t host, const AddressKey& vm);
   [[nodiscard]] LocalVm local_vm(const Registration& vm) const;

@@ -9,7 +9,6 @@ constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is
 // Two hosts can both have a VM, if the one that it left was never told. They overrule each other this often,
 // which leaves the last word with the later one.
 constexpr int kMostDefences = 4;
-constexpr size_t kLatestLookedAt = 32;   // entries of the log, for fresh deaths
 constexpr Time kClearlyOlder = 20ms;     // more than the error of an age that has come from another host
 constexpr Time kLatestNews = 5s;         // of those that come before a verdict, with the time for their news
 constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other VM is younger
@@ -70,7 +69,7 @@ void Directory::end(const Resident& vm, VmFate fate, Time since) {
     // The next owner was announced before this host saw the death, which is still news.
     claims_.erase(found);
     keep_death(known, {key, 0, vm.incarnation, fate, since, self_, vm.anchor}, since);
-    log(known, false);
+    note_news(known, true);
   }
   conclude(vm, fate, since, mark);
 }
@@ -189,7 +188,7 @@ void Directory::take_notice(const AddressRecord& notice, Time now) {
     index_if_adrift(known);
   }
   changes_.records.push_back(known.notice());
-  if (known.record.host.boot == self_.boot) log(known, false);
+  note_news(known, known.record.host.boot == self_.boot);
 }
 
 void Directory::note_heard(const AddressKey& key, Time time) {
@@ -230,41 +229,12 @@ void Directory::note_displaced_died(Dossier& dossier, Time now) {
   keep_death(dossier, death, now);
 }
 
-void Directory::adopt(const Endpoint& host) {
+void Directory::adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_home) {
   for (const AddressKey& key : keys_naming(host.address)) {
     Dossier& known = dossiers_.at(key);
-    const bool passed_on = known.logged != 0 && !log_.at(known.logged).for_its_host;
     const bool its = known.record.host.endpoint == host || known.last_host == host ||
                      (known.death && known.death->host.endpoint == host);
-    if (its && !passed_on) log(known, false);
-  }
-}
-
-void Directory::remind(const Endpoint& host) {
-  for (const AddressKey& key : keys_naming(host.address)) {
-    Dossier& known = dossiers_.at(key);
-    if (known.record.host.endpoint.address == host.address && known.logged == 0) log(known, true);
-  }
-}
-
-void Directory::read_log(Message& message, Time now) const {
-  auto latest = log_.rbegin();
-  for (size_t looks = 0; looks < kLatestLookedAt && latest != log_.rend(); ++looks, ++latest) {
-    if (latest->first <= message.after + kRecordsPerMessage ||
-        message.records.size() >= kRecordsPerMessage / 3)
-      break;
-    if (!latest->second.for_its_host && now - latest->second.died < kErrorDue)
-      dossiers_.at(latest->second.key).add_records(message.records);
-  }
-  message.through = log_end_;
-  for (auto next = log_.upper_bound(message.after); next != log_.end(); ++next) {
-    const Dossier& known = dossiers_.at(next->second.key);
-    if (message.records.size() + Dossier::kMostRecords > kRecordsPerMessage) {
-      message.through = next->first - 1;
-      return;
-    }
-    if (next->second.for_its_host && known.record.host.endpoint.address != message.to.address) continue;
-    known.add_records(message.records);
+    if (its && !known.is_passed_on && is_home(key.address)) note_news(known, true);
   }
 }
 
@@ -321,7 +291,7 @@ void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time no
   dossier.predecessor_died = std::max(dossier.predecessor_died, death.since);
   changes_.suspect.insert(death.key);
   changes_.records.push_back(death);
-  if (dossier.logged != 0) log(dossier, log_.at(dossier.logged).for_its_host);
+  note_news(dossier, false);
 }
 
 void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
@@ -346,15 +316,15 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   if (last.host.endpoint != record.host.endpoint) known.last_host = last.host.endpoint;
   known.record = record;
   known.learned = known.dumped = now;
-  known.departed = false;
+  known.was_in_transit = std::exchange(known.departed, false) || (!fresh && last.anchor == kVanished);
   known.silenced = kNever;
   known.delivers = false;
   known.is_spent = false;
   known.remains = SocketQuery::State::kRemainsUnknown;
   if (!presumed) known.missing_since.reset();
   if (reused || (record.anchor != kVanished && !presumed)) known.heard = kNever;
-  log_.erase(std::exchange(known.logged, 0));
-  if (pass_on) log(known, false);
+  known.is_passed_on = false;
+  note_news(known, pass_on);
 
   if (fresh && record.key.tenant == kHostsTenant) ++moves_;
   if (fresh || last.host.endpoint != record.host.endpoint)
@@ -409,13 +379,9 @@ void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
   }
 }
 
-void Directory::log(Dossier& dossier, bool for_its_host) {
-  log_.erase(dossier.logged);
-  dossier.logged = ++log_end_;
-  const AddressRecord& record = dossier.record;
-  const Time died =
-      record.fate == VmFate::kDead ? record.since : dossier.missing_since.value_or(dossier.predecessor_died);
-  log_.emplace(dossier.logged, Logged{record.key, for_its_host, died});
+void Directory::note_news(Dossier& dossier, bool pass_on) {
+  dossier.is_passed_on |= pass_on;
+  if (news_.empty() || news_.back() != dossier.record.key) news_.push_back(dossier.record.key);
 }
 
 void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now) {

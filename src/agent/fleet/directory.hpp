@@ -1,5 +1,4 @@
-// The latest record of every address in the fleet, and the log of those that this host must pass on. It is
-// pure.
+// The latest record of each address that this host has, follows or is a home of. It is pure.
 //
 // Order. A host gives each change a version above the one that it knows. If it knew too little, as after a
 // boot with no network, it later meets a record that outranks its own. It then defends its VM with a higher
@@ -86,7 +85,8 @@ class Directory {
     bool is_spent = false;                // the same, whenever that was
     SocketQuery::State remains = SocketQuery::State::kRemainsUnknown;
     bool delivers = false;  // by its host's last word: see check/delivery.hpp
-    uint64_t logged = 0;    // its place in the log, or 0
+    bool is_passed_on = false;    // this host sees to it that the address's homes have the record
+    bool was_in_transit = false;  // until this record came
 
     [[nodiscard]] bool is_delivering(Time now) const {
       return delivers && now < record.since + kLongestDrain;
@@ -107,6 +107,8 @@ class Directory {
     [[nodiscard]] AddressRecord notice() const;  // of its departure, or of its delivery if it is dead
     // Adds what another directory must merge to know as much. That is kMostRecords at most.
     void add_records(std::vector<AddressRecord>& records) const;
+    // Equal for two that would add the same records.
+    [[nodiscard]] uint64_t digest() const;
     [[nodiscard]] bool names(const Address& host) const;
 
     static constexpr size_t kMostRecords = 3;
@@ -150,17 +152,11 @@ class Directory {
   void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They
   // include those of the VMs that have left it: a host that missed the move takes them for signs of its life.
-  void adopt(const Endpoint& host);
-  // Logs the records of `host` for it alone, which has restarted and may have lost them.
-  void remind(const Endpoint& host);
-  // Forgets what has ended before `time` on the next few hosts. So many `calls` reach every host.
-  void drop_old(Time time, size_t calls);
+  void adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_home);
+  // Forgets what has ended before `time` or is not needed, on the next few hosts. So many `calls` reach all.
+  void drop_old(Time time, size_t calls, const std::function<bool(const Dossier&)>& is_needed);
   // Forgets the VMs that ran on it.
   void drop_host(const Endpoint& host);
-
-  // Fills in an update for `message.to`, from `message.after` on. Fresh deaths go ahead of a backlog.
-  void read_log(Message& message, Time now) const;
-  [[nodiscard]] uint64_t log_end() const { return log_end_; }
 
   [[nodiscard]] const Dossier* dossier(const AddressKey& key) const;
   [[nodiscard]] const AddressRecord* find(const AddressKey& key) const;
@@ -188,6 +184,8 @@ class Directory {
   [[nodiscard]] bool is_contested(const AddressKey& key) const;
 
   Changes take_changes() { return std::exchange(changes_, {}); }
+  // The addresses whose dossiers have something new to tell, or are gone.
+  std::vector<AddressKey> take_news() { return std::exchange(news_, {}); }
 
  private:
   // This host's word on one address: that a VM runs here, or has died here.
@@ -206,11 +204,6 @@ class Directory {
       return std::tie(one.address, one.tenant) < std::tie(other.address, other.tenant);
     }
   };
-  struct Logged {
-    AddressKey key;
-    bool for_its_host;  // and no other
-    Time died;          // its VM or the one before, or kNever
-  };
 
   [[nodiscard]] bool of_another_boot(const AddressRecord& record) const;
   [[nodiscard]] std::vector<AddressKey> keys_naming(const Address& host) const;
@@ -223,7 +216,7 @@ class Directory {
   void note_next_owner(Dossier& dossier, const AddressRecord& next, Time now);
   void note_displaced_died(Dossier& dossier, Time now);
   void presume_ended(const HostBoot& host, Time by, Time now);
-  void log(Dossier& dossier, bool for_its_host);
+  void note_news(Dossier& dossier, bool pass_on);
   void announce(const AddressKey& key, const OwnClaim& claim, Time now);
   bool outweighs(OwnClaim& claim, const AddressRecord& known) const;
   void defend(const AddressKey& key, Time now);
@@ -239,10 +232,9 @@ class Directory {
   Address last_dropped_;  // of the hosts
   size_t moves_ = 0;      // dossiers of kHostsTenant
   std::map<AddressKey, OwnClaim> claims_;
-  std::map<uint64_t, Logged> log_;
   std::set<uint64_t> twins_;  // boots that have shown themselves alive at this host's address
   HostBoot last_ended_;
-  uint64_t log_end_ = 0;
+  std::vector<AddressKey> news_;
   Changes changes_;
 };
 

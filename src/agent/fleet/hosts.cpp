@@ -13,7 +13,7 @@ void Node::set_seeds(const std::vector<Endpoint>& seeds) {
 
 void Node::leave_address(const Address& address, Time now) {
   if (address == self_.endpoint.address || address == Address()) return;
-  forget_address(address, kNever);
+  forget_address(address, kNever, now);
   if (!other_port_of({address, 0})) directory_.announce_host(address, now);
 }
 
@@ -24,9 +24,9 @@ bool Node::is_ghost(const Endpoint& host) const {
          (host.address == self_.endpoint.address || directory_.move_from(host.address) != nullptr);
 }
 
-void Node::forget_address(const Address& address, Time unless_spoke_after) {
+void Node::forget_address(const Address& address, Time unless_spoke_after, Time now) {
   const auto host = other_port_of({address, 0});
-  if (host && peers_.at(*host).spoke <= unless_spoke_after) forget(*host);
+  if (host && peers_.at(*host).spoke <= unless_spoke_after) forget(*host, now);
 }
 
 size_t Node::mute_hosts() const {
@@ -43,6 +43,7 @@ Node::OtherHost& Node::peer(const Endpoint& host) {
   if (found != peers_.end()) return found->second;
   membership_.admit(host);
   awaited_.insert(host);
+  if (peers_.size() + 1 == Homes::kCount) next_renewal_ = kNever;  // from now on addresses have to be asked for
   return peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
 }
 
@@ -64,22 +65,28 @@ void Node::meet(Time now) {
   }
 }
 
-void Node::forget(const Endpoint& host) {
+void Node::forget(const Endpoint& host, Time now) {
+  set_home(host, Homes::State::kNone, now);
+  outbox_.acknowledge(host, UINT64_MAX);
+  takers_of_all_.erase(host);
+  behind_.erase(host);
   membership_.forget(host);
   awaited_.erase(host);
   peers_.erase(host);
+  pursue_vms_of(host, now);
 }
 
 void Node::announce_pause(Time length, Time now) {
   if (length < 0ms || length > kLongestPause) base::fail("a pause can last {} s at most", kLongestPause / 1s);
   directory_.describe_host(self_.endpoint.address, length, now);
   membership_.set_pause(self_.endpoint, now + length);
+  publish(now);
 }
 
 size_t Node::hosts_told() const {
-  const Directory::Dossier* own = directory_.dossier({kHostsTenant, self_.endpoint.address});
+  const uint64_t number = outbox_.number_of({kHostsTenant, self_.endpoint.address});
   return std::ranges::count_if(peers_, [&](const auto& entry) {
-    return own != nullptr && entry.second.heeds_pauses && entry.second.acknowledged >= own->logged;
+    return entry.second.heeds_pauses && entry.second.acknowledged >= number;
   });
 }
 
@@ -98,14 +105,28 @@ void Node::retire(const Address& address, Time now) {
   // No verdict will stand against them any longer. Those that still answer keep their connections.
   for (const AddressKey& key : vms) directory_.revise(key, VmFate::kDead, now, kVanished);
   directory_.describe_host(address, 0ms, now);
-  forget(*host);
+  forget(*host, now);
+}
+
+// The host that has retired it may not have known of these. Each host makes the same record.
+void Node::give_up_vms_of(const Endpoint& host, const AddressRecord& retirement, Time now) {
+  std::set<AddressKey> vms;
+  if (membership_.silence_of(host)) add_vms_of({host}, vms);
+  for (const AddressKey& key : vms) {
+    const AddressRecord& last = *directory_.find(key);
+    if (last.host.boot == retirement.host.boot || directory_.dossier(key)->awaits_restore(now)) continue;
+    directory_.merge(
+        {key, last.version + 1, last.incarnation, VmFate::kDead, retirement.since, retirement.host, kVanished}, now);
+  }
 }
 
 void Node::learn_of_host(const AddressRecord& record, Time now) {
   if (record.key.address == self_.endpoint.address && record.host != self_)
     return directory_.announce_host(record.key.address, now);
-  if (record.key.address != record.host.endpoint.address)
-    return forget_address(record.key.address, record.since);
+  if (record.key.address != record.host.endpoint.address) {
+    if (const auto host = other_port_of({record.key.address, 0})) give_up_vms_of(*host, record, now);
+    return forget_address(record.key.address, record.since, now);
+  }
   const Time pause(std::min<uint64_t>(record.incarnation, kLongestPause.count()));
   membership_.set_pause(record.host.endpoint, record.since + pause);
   if (peers_.contains(record.host.endpoint))

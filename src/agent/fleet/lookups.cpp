@@ -30,6 +30,13 @@ void Directory::Dossier::add_records(std::vector<AddressRecord>& records) const 
   if (departed) records.push_back(notice());
 }
 
+uint64_t Directory::Dossier::digest() const {
+  const std::array<uint64_t, 7> parts{record.version,     record.incarnation,        record.host.boot,
+                                      static_cast<uint64_t>(record.fate), departed ? 1U : 0U, missing_since ? 1U : 0U,
+                                      death ? death->incarnation : 0};
+  return hash_of({reinterpret_cast<const char*>(parts.data()), sizeof parts});
+}
+
 bool Directory::Dossier::names(const Address& host) const {
   return record.host.endpoint.address == host || (last_host && last_host->address == host) ||
          (death && death->host.endpoint.address == host) ||
@@ -129,11 +136,12 @@ std::optional<AddressKey> Directory::visit(const std::function<void(const Dossie
 }
 
 // A host never forgets an address that it has left, which its own settings may still name as another's.
-void Directory::drop_old(Time time, size_t calls) {
+void Directory::drop_old(Time time, size_t calls, const std::function<bool(const Dossier&)>& is_needed) {
   for (size_t left = (by_host_.size() + calls - 1) / calls; left > 0 && !by_host_.empty(); --left) {
     const auto next = by_host_.upper_bound(last_dropped_);
     last_dropped_ = (next == by_host_.end() ? by_host_.begin() : next)->first;
     drop(last_dropped_, [&](const AddressRecord& record) {
+      if (!is_needed(*dossier(record.key))) return true;
       if (record.is_awaited()) return dossier(record.key)->restore_due() < time;
       return record.fate != VmFate::kRunning && record.since < time &&
              (record.key.tenant != kHostsTenant || record.host.boot != self_.boot);
@@ -156,7 +164,7 @@ void Directory::drop(const Address& host, const std::function<bool(const Address
     if (!unwanted(known.record) || (own != claims_.end() && !own->second.died)) return false;
     if (own != claims_.end()) claims_.erase(own);
     if (key.tenant == kHostsTenant) --moves_;
-    log_.erase(known.logged);
+    news_.push_back(key);
     hosted_.erase(key);
     awaited_.erase(key);
     heard_adrift_.erase(key);

@@ -117,7 +117,7 @@ std::vector<AddressRecord> read_records(FieldReader& reader) {
   while (reader.valid && !reader.bytes.empty()) {
     AddressRecord record;
     record_fields(reader, record);
-    reader.valid = reader.valid && record.fate <= VmFate::kDead && record.stage <= Stage::kDelivered;
+    reader.valid = reader.valid && record.fate <= VmFate::kDead && record.stage <= Stage::kFollowed;
     if (reader.valid) records.push_back(record);
   }
   return records;

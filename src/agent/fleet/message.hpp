@@ -28,7 +28,7 @@ enum class DatagramKind : uint16_t {
   kAnswer = 0x0001,  // to the next three. `through` is 1 if the sender heeds pauses, which 0.4.0 does not
   kHail = 0x0101,    // says nothing but the header
   kSync = 0x0201,    // asks for a kRoster if the digests differ
-  kUpdate = 0x0301,  // `records`: the sender's log between `after` and `through`
+  kUpdate = 0x0301,  // `records`: from the sender's outbox, between `after` and `through`
   kRoster =
       0x0401,  // `hosts` that the sender can reach, in order, with `after` more before and `through` behind
   kInquiry = 0x0602,  // about `hosts`. `after` is the sender's clock, and `through` a Concern
@@ -38,7 +38,7 @@ enum class DatagramKind : uint16_t {
   kQueries = 0x0b04,  // `queries` about single connections, or the replies
   kPlacing =
       0x0c04,  // `sightings` of VMs whose records the sender may have missed, with the versions that it has
-  kRecords = 0x0d04,  // `records` that the addressee may lack. They cover nothing of the sender's log
+  kRecords = 0x0d04,  // `records` that the addressee may lack. They cover nothing of the sender's outbox
 };
 
 enum class Concern : uint64_t {
@@ -59,7 +59,7 @@ struct Message {
   uint64_t response = 0;
 
   uint64_t your_session = 0;  // to which the next field refers
-  uint64_t received = 0;      // how much of the addressee's log the sender has
+  uint64_t received = 0;      // how much of the addressee's outbox the sender has
   uint32_t verdicts = 0;      // how often the sender has judged the addressee silent
   uint64_t digest = 0;        // of the hosts that the sender can reach
 
@@ -71,6 +71,12 @@ struct Message {
   std::vector<VmSighting> sightings{};
   std::vector<SocketQuery> queries{};
 };
+
+// An agent with an odd session, which those up to release 0.5.0 have, asks for no address and is no home. It
+// is sent all that a host has to pass on.
+constexpr bool follows_addresses(uint64_t session) {
+  return session % 2 == 0;
+}
 
 // The counter for a datagram that is sent `now`, after one with `last`. Counters need only rise, and one with
 // its top bit set also gives the sender's clock.

@@ -164,6 +164,7 @@ void CrashMonitor::commit() {
   for (const Endpoint& host : effects.echoes) transport_->echo(host, steady_now());
   sweeper_.suspect(strangers_.with_aliases(effects.changes.suspect));
   if (effects.suspect_all) sweeper_.suspect_all();
+  if (effects.wants_census) sweeper_.take_census();
   std::vector<SocketQuery> of_dead;
   for (const SocketQuery& query : effects.queries) {
     if (query.state == SocketQuery::State::kAskedOfDead && has_resumed_) {
@@ -271,7 +272,10 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   if (identity_.alone) note_heard_alone(peer, heard);
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.
   const bool is_covered = !vm.is_host && strangers_.covers(peer);
+  const size_t followed = node_.followed();
+  if (is_covered) node_.follow({kEveryTenant, peer.address}, steady_now(), true);
   Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
+  if (node_.followed() != followed) relay(name, {});  // so that its lookup leaves
   if (own.presumption == Presumption::kLost && own.rests_on_asking && steady_now() < vm.reconnected_by)
     own.presumption = Presumption::kInDoubt;
   if (!is_covered && (vm.is_host || !strangers_.may_have_succeeded(peer, steady_now()))) return own;
@@ -286,7 +290,7 @@ void CrashMonitor::relay(const std::string& name, std::vector<SocketQuery> queri
     const std::lock_guard lock(mutex_);
     const auto found = vms_.find(name);
     const LocalVm* const vm = found == vms_.end() ? nullptr : &found->second;
-    node_.relay(vm, strangers_.addressed(queries, vm != nullptr && vm->departed), steady_now());
+    node_.relay(vm, strangers_.addressed(queries, vm != nullptr && vm->departed, steady_now()), steady_now());
     commit();
   });
 }

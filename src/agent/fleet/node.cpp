@@ -8,7 +8,6 @@ namespace {
 constexpr Time kCatchingUp = 500ms;         // after a partition, until the records are up to date
 constexpr Time kSync = 1s;                  // between two comparisons of rosters
 constexpr Time kJoining = 2s;               // a new agent syncs at each tick for so long, in case of loss
-constexpr Time kForgetting = 1min;          // in which all records are searched for those that are too old
 constexpr Time kLongestChallenging = 3min;  // a new agent looks into the changes of owner that are younger
 constexpr Time kGapMemory = 30s;            // after missed news, a new address may have had an earlier owner
 constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing that follows each sign of life
@@ -30,7 +29,7 @@ Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoin
       secret_(secret),
       patience_(patience),
       random_(random),
-      session_(random_() | 1),
+      session_(random_() << 2 | 2),
       directory_(self),
       membership_(self.endpoint) {
   set_seeds(seeds);
@@ -47,6 +46,10 @@ void Node::learn(const AddressRecord& record, Time now) {
   if (membership_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   if (known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0)
+    effects_.changes.suspect.insert(record.key);
+  // So may one whose owner is younger than the connection for which it has been looked up.
+  if (const Follow* wish = known == nullptr && !is_home_of_all() ? following(record) : nullptr;
+      wish != nullptr && (wish->is_for_a_sweep || now - record.since < kShortCut))
     effects_.changes.suspect.insert(record.key);
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
     if (const auto silence = membership_.silence_of(displaced->host.endpoint))
@@ -108,6 +111,7 @@ void Node::tick(Time now) {
   last_tick_due_ = std::clamp(tick_due_, now - kTick / 2, now);
   last_tick_ = now;
   small_updates_ = 0;
+  lookups_made_ = {};
   weigh_sightings(now);
   Membership::ProbeRound round = membership_.tick(now);
   if (now < seeking_until_) seek(now);
@@ -124,6 +128,7 @@ void Node::tick(Time now) {
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   if (round.is_witness) effects_.overhear_strays_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
+  for (const Endpoint& host : round.pressed) pursue_vms_of(host, now);
   if (!round.pressed.empty()) suspect_vacant_addresses(now);
   if (!round.judged.empty()) judge(round.judged, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);
@@ -137,6 +142,8 @@ void Node::tick(Time now) {
     call_roll(due(next_roll_call_, kHeartbeat, now), now);
   }
   if (due(next_forgetting_, kSync, now)) forget_old(now);
+  if (due(next_renewal_, kForgetting, now)) renew_follows(now);
+  effects_.wants_census |= !is_home_of_all() && due(next_census_, kCensus, now);
 }
 
 // Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
@@ -149,9 +156,12 @@ Time Node::next_tick() const {
 }
 
 Node::Effects Node::take_effects(Time now) {
-  if (std::exchange(announced_, directory_.log_end()) != directory_.log_end()) {
+  publish(now);
+  make_lookups(now);
+  if (std::exchange(has_public_news_, false)) {
     for (const auto& [host, unused] : peers_) catch_up(host, now);
   }
+  for (const Endpoint& host : std::exchange(behind_, {})) catch_up(host, now);
   tick_due_ = next_tick();
   Directory::Changes changes = directory_.take_changes();
   changes.suspect.merge(effects_.changes.suspect);
@@ -192,8 +202,9 @@ void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     directory_.note_silent(host, membership_.silence_of(host)->began, now);
-    if (membership_.would_observe(host)) directory_.adopt(host);
+    if (state.as_home == Homes::State::kWorking) set_home(host, Homes::State::kAway, now);
   }
+  for (const Endpoint& host : hosts) directory_.adopt(host, std::bind_front(&Node::is_home, this));
   group_silences(hosts);
 }
 
@@ -243,12 +254,13 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 }
 
 void Node::forget_old(Time now) {
-  directory_.drop_old(now - kMemory, kForgetting / kSync);
+  directory_.drop_old(now - kMemory, kForgetting / kSync,
+ [&](const Directory::Dossier& known) { return is_needed(known, now); });
   for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {
     directory_.drop_host(host);
     OtherHost& state = peers_.at(host);
     state.received = 0;
-    if (!state.seed) forget(host);
+    if (!state.seed) forget(host, now);
   }
 }
 

@@ -1,12 +1,13 @@
 // One host's part in the fleet protocol. It is pure: time and datagrams come in as arguments and effects go
 // out as values, so a simulation can run a thousand of these.
 //
-// There is no leader. Each host is the authority on its own VMs, and sends each change of theirs to every
-// other host until that host has acknowledged it. Where that takes several tries, copies go through a third
-// host, which forwards them unchanged. Each host decides for itself which others are silent.
+// There is no leader. Each host is the authority on its own VMs, and sends each change of theirs to the hosts
+// that it concerns, until they have acknowledged it. Where that takes several tries, copies go through a
+// third host, which forwards them unchanged. Each host decides for itself which others are silent.
 //
-// node.cpp has the rounds and the verdicts, and rulings.cpp says what follows for connections. The rest is in
-// hosts.cpp, receiving.cpp, sending.cpp, sightings.cpp, placing.cpp, departures.cpp and relaying.cpp.
+// node.cpp has the rounds and the verdicts, and rulings.cpp says what follows for connections. following.cpp
+// and publishing.cpp say who learns what. The rest is in hosts.cpp, receiving.cpp, sending.cpp,
+// sightings.cpp, placing.cpp, departures.cpp and relaying.cpp.
 #pragma once
 
 #include <deque>
@@ -14,7 +15,9 @@
 #include <span>
 
 #include "agent/fleet/directory.hpp"
+#include "agent/fleet/homes.hpp"
 #include "agent/fleet/membership.hpp"
+#include "agent/fleet/outbox.hpp"
 #include "agent/fleet/peer_link.hpp"
 
 namespace nearwire::fleet {
@@ -48,6 +51,7 @@ class Node {
     std::vector<Endpoint> echoes;  // report each reply with `echoed`
     Directory::Changes changes;
     bool suspect_all = false;                   // any socket may have lost its peer
+    bool wants_census = false;  // report the peers of new connections, with `follow`
     std::optional<Time> overhear_until;         // report who sends to this host and its VMs, with `overheard`
     std::optional<Time> overhear_strays_until;  // the same, of the VMs that get packets for no connection
     std::vector<SocketQuery> queries;           // each for the VM here that it is addressed to
@@ -79,6 +83,9 @@ class Node {
   // A VM has come here. Returns the moment from which a host's silence counts against its connections, which
   // may have been working until now.
   Time welcome(const Resident& vm, Arrival arrival, Time now);
+  // A VM here has a connection to that address. Say so again within kInterest, for as long as it has. A sweep
+  // is made again once the address's record has come.
+  void follow(const AddressKey& key, Time now, bool is_for_a_sweep = false);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
@@ -131,6 +138,9 @@ class Node {
   [[nodiscard]] Membership& membership() { return membership_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] const auto& other_hosts() const { return peers_; }
+  // Every host that answers has all that it is owed.
+  [[nodiscard]] bool is_heard() const { return awaited_.empty(); }
+  [[nodiscard]] size_t followed() const { return follows_.size(); }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
   // Those whose kernels answer and whose agents do not. One that is no seed and has no VM may have retired.
   [[nodiscard]] size_t mute_hosts() const;
@@ -149,12 +159,13 @@ class Node {
     bool silent = false;
     bool is_one_of_several = false;  // in its present silence
     bool heeds_pauses = false;
-    uint64_t received = 0;        // of its log
+    Homes::State as_home = Homes::State::kNone;
+    uint64_t received = 0;        // of its outbox
     uint64_t acknowledged = 0;    // of ours
     Time silence_from = kNever;   // as for a VM, after news that it has one more
     uint32_t verdicts_given = 0;  // on it
     uint32_t verdicts_suffered = 0;
-    bool answer_due = false;           // it must hear from us even if the log has nothing for it
+    bool answer_due = false;           // it must hear from us even if the outbox has nothing for it
     int unanswered = 0;                // ticks since it was sent what it lacks
     int stuck = 0;                     // the same, whatever else it has said meanwhile
     Time spoke = kNever;               // when its agent sent its last datagram
@@ -170,18 +181,30 @@ class Node {
     Time sent;
   };
 
+  struct Follow {
+    Time needed = kNever;  // last
+    Endpoint source{};
+    Time renewed = kNever;  // there
+    Time lookup_due = kForever;
+    size_t lookups = 0;  // that have been made
+    bool is_for_a_sweep = false;
+  };
+
   OtherHost& peer(const Endpoint& host);
-  [[nodiscard]] bool has_backlog(const OtherHost& host) const;
+  [[nodiscard]] Outbox::Reader as_reader(const Endpoint& host) const;
+  [[nodiscard]] bool has_backlog(const Endpoint& host) const;
+  void fill_update(Message& update, const Outbox::Reader& reader, Time now) const;
   // When it was sent.
   Time date(const Message& message, OtherHost& sender, Time now);
   [[nodiscard]] Time earliest_arrival(Time now) const;
   void note_return(const Endpoint& host, Time now);
-  void begin_session(const Endpoint& host, OtherHost& peer, Time now);
+  void begin_session(const Message& first, OtherHost& peer, Time now);
   void read_header(const Message& message, OtherHost& peer, Time now);
   void act_on(const Incoming& incoming, OtherHost& peer, Time now);
   void take_roster(const Message& roster);
   void meet(Time now);
-  void take_update(const Incoming& update, OtherHost& peer, Time now);
+  // True if it has asked for records.
+  bool take_update(const Incoming& update, OtherHost& peer, Time now);
   void answer_inquiry(const Incoming& inquiry, Time now);
   void take_answers(const Incoming& answers, Time now);
   void take_queries(const Incoming& incoming, Time now);
@@ -194,6 +217,7 @@ class Node {
   void send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now);
   [[nodiscard]] bool has_no_voice(const Directory::Dossier& vm) const;
   void note_overtaking(const Resident& vm, Time now);
+  void note_unknown_sender(Time time);
   bool note_sighting(const AddressKey& key, Time time);
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
@@ -216,9 +240,10 @@ class Node {
   void sync_with_any(Time now);
   void learn_of_host(const AddressRecord& record, Time now);
   void forget_old(Time now);
-  void forget(const Endpoint& host);
+  void forget(const Endpoint& host, Time now);
+  void give_up_vms_of(const Endpoint& host, const AddressRecord& retirement, Time now);
   [[nodiscard]] bool is_ghost(const Endpoint& host) const;
-  void forget_address(const Address& address, Time unless_spoke_after);
+  void forget_address(const Address& address, Time unless_spoke_after, Time now);
   [[nodiscard]] std::optional<Endpoint> other_port_of(const Endpoint& host) const;
   void inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now,
                Concern concern = Concern::kRoutine);
@@ -226,6 +251,30 @@ class Node {
   // Sends it directly, and also by way of `through`.
   void send(DatagramKind kind, const Endpoint& to, Time now, Message message = {},
             const std::optional<Endpoint>& through = {});
+
+  void publish(Time now);
+  [[nodiscard]] bool is_public(const Directory::Dossier& known, Time now) const;
+  [[nodiscard]] bool is_home(const Address& address) const;
+  [[nodiscard]] bool is_home_of_all() const { return peers_.size() < Homes::kCount; }
+  void index_by_place(const AddressKey& key);
+  void tell(const Endpoint& host, const Directory::Dossier& known);
+  void tell_followers(const AddressKey& followed, const Directory::Dossier& known, Time now);
+  void add_follower(const Endpoint& host, const AddressRecord& request, Time now);
+  void set_home(const Endpoint& host, Homes::State state, Time now);
+  void start_over_with(const Endpoint& host, Time now);
+  bool is_needed(const Directory::Dossier& known, Time now);
+
+  [[nodiscard]] const Follow* following(const AddressRecord& record) const;
+  void pursue(const AddressKey& key, Time now);
+  [[nodiscard]] bool needs_homes(const AddressKey& key, const Follow& state) const;
+  void pursue_vms_of(const Endpoint& host, Time now);
+  // False if it is not followed.
+  bool follow_again(const AddressKey& key, Time now);
+  void look_up_again(const AddressKey& key, Time now);
+  void plan_lookup(const AddressKey& key, Follow& state, Time due);
+  void make_lookups(Time now);
+  void request(const Endpoint& host, const AddressKey& key, Time lease);
+  void renew_follows(Time now);
 
   Ruling reviewed_ruling(const AddressKey& peer, Time now, Time silence_from);
   void rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const;
@@ -244,6 +293,16 @@ class Node {
   Directory directory_;
   Membership membership_;
   std::map<Endpoint, OtherHost> peers_;
+  Homes homes_{self_.endpoint};
+  Outbox outbox_;
+  std::map<AddressKey, Follow> follows_;
+  std::map<std::pair<AddressKey, Endpoint>, Time> followers_;  // with the ends of their leases
+  std::set<std::pair<uint64_t, AddressKey>> by_place_;         // what is followed or passed on
+  std::array<std::set<std::pair<Time, AddressKey>>, 2> lookups_;  // of addresses with no record, and with one
+  std::array<size_t, 2> lookups_made_{};                          // since the last tick
+  std::set<Endpoint> takers_of_all_;                              // see follows_addresses
+  std::set<Endpoint> behind_;  // peers that have got an item since they were last caught up
+  bool has_public_news_ = false;  // the same for all
   std::set<Endpoint> awaited_;          // peers that have been sent something and not answered
   std::map<Endpoint, Endpoint> unmet_;  // hosts that only a roster has named, each with its sender
   std::map<Endpoint, Time> greeted_;    // those of them that have lately been hailed, and have not answered
@@ -257,7 +316,6 @@ class Node {
   std::map<AddressKey, Time> overtakers_;  // when each came here, perhaps ahead of its own packets
   std::deque<std::pair<Time, AddressKey>>
       indirect_news_;         // lately learnt of hosts that are out of direct reach
-  uint64_t announced_ = 0;    // the end of the log when peers were last caught up
   size_t mute_observed_ = 0;  // at the last tick
   Time started_ = kForever;
   Time last_tick_ = kNever;
@@ -267,6 +325,8 @@ class Node {
   Time next_roll_call_ = kNever;
   Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
+  Time next_renewal_ = kNever;
+  Time next_census_ = kNever;
   Time partitioned_ = kNever;    // the last sign of a partition, which can leave a connection with one end
   Time returned_ = kNever;       // the last time that a silent host did
   Time last_held_up_ = kNever;   // when the agent last began to run, or to run again

@@ -52,18 +52,19 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
     counters_.longest_silence = std::max(counters_.longest_silence, silence);
     if (silence >= kPatience) ++counters_.long_silences;
   } else {
-    begin_session(from, sender, now);
+    begin_session(*message, sender, now);
     last_gap_ = now;  // its VMs may be far older than the news of them
   }
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
+  publish(now);
   catch_up(from, now);
   if (admission != PeerLink::Admission::kNewSession) return;
   remind_of_adrift_vms(from, now);
   if (greeted_.erase(from) != 0) meet(now);
   if (sender.seed) send(DatagramKind::kSync, from, now);
   // The host has changed its port. Its kernel would answer the pings for the old one for ever.
-  while (const auto former = other_port_of(from)) forget(*former);
+  while (const auto former = other_port_of(from)) forget(*former, now);
 }
 
 Time Node::date(const Message& message, OtherHost& sender, Time now) {
@@ -90,7 +91,8 @@ Time Node::earliest_arrival(Time now) const {
   return last_tick_ != kNever && now >= tick_due_ + kTick && now - last_tick_ >= kHeldUp ? last_tick_ : now;
 }
 
-void Node::begin_session(const Endpoint& host, OtherHost& peer, Time now) {
+void Node::begin_session(const Message& first, OtherHost& peer, Time now) {
+  const Endpoint& host = first.from;
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
@@ -98,14 +100,17 @@ void Node::begin_session(const Endpoint& host, OtherHost& peer, Time now) {
   peer.answer_due = true;  // its answer shows that it trusts this session too
   awaited_.erase(host);
   membership_.note_session(host, now);
-  if (membership_.would_observe(host)) directory_.remind(host);
+  follows_addresses(first.session) ? void(takers_of_all_.erase(host)) : void(takers_of_all_.insert(host));
+  start_over_with(host, now);
 }
 
 void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   const uint64_t acknowledged = message.your_session == session_ ? message.received : 0;
   const bool is_answer = message.kind == DatagramKind::kAnswer;
   const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
-  peer.acknowledged = acknowledged;
+  if (acknowledged < std::exchange(peer.acknowledged, acknowledged)) start_over_with(message.from, now);
+  outbox_.acknowledge(message.from, acknowledged);
+  if (peer.as_home == Homes::State::kAway && !peer.silent) set_home(message.from, Homes::State::kWorking, now);
   if (is_answer) peer.answer_due = false;
   if (is_answer) peer.heeds_pauses = message.through != 0;
   if (progress) awaited_.erase(message.from);
@@ -145,7 +150,10 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
       if (message.digest != membership_.digest()) send_roster(message.from, now);
       break;
     case kUpdate:
-      take_update(incoming, peer, now);
+      // The records that it has asked for are about to leave, and acknowledge it too.
+      if (take_update(incoming, peer, now) && !incoming.through && !peer.silent && !awaited_.contains(message.from) &&
+          behind_.contains(message.from))
+        return;
       break;
     case kHail:
       break;
@@ -169,16 +177,19 @@ void Node::take_roster(const Message& roster) {
 
 // A host that speaks of its own VM with too low a version is sent the record that outranks it. Its update
 // stays unacknowledged, and so is repeated, until it has either defended the VM or given way.
-void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
+bool Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
   const Message& message = update.message;
-  const uint64_t logged = directory_.log_end();
+  const uint64_t last_item = outbox_.end();
+  bool has_asked = false;
   std::map<AddressKey, const AddressRecord*> last_words;
   for (const AddressRecord& record : message.records) {
-    learn(record, now);
+    has_asked |= record.stage == Stage::kFollowed;
+    record.stage == Stage::kFollowed ? add_follower(message.from, record, now) : learn(record, now);
     if (record.stage == Stage::kSettled) last_words[record.key] = &record;
   }
   // What a correction makes this host say must reach its sender as soon as it reaches the others.
-  if (message.through == 0 && directory_.log_end() != logged) awaited_.erase(message.from);
+  publish(now);
+  if (message.through == 0 && outbox_.end() != last_item) awaited_.erase(message.from);
   Message corrections;
   for (const auto& [key, record] : last_words) {
     const AddressRecord& known = *directory_.find(key);
@@ -186,12 +197,13 @@ void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
       corrections.records.push_back(known);
   }
   if (!corrections.records.empty()) {
-    // A correction is not itself corrected: it is the one update that covers nothing of its sender's log.
+    // A correction is not itself corrected: it is the one update that covers nothing of its sender's outbox.
     if (message.through != 0)
       send(DatagramKind::kUpdate, message.from, now, std::move(corrections), update.through);
   } else if (message.after <= peer.received) {
     peer.received = std::max(peer.received, message.through);
   }
+  return has_asked;
 }
 
 }  // namespace nearwire::fleet

@@ -74,11 +74,16 @@ enum class Stage : uint8_t {
   // These two are only stored, by a dead VM's own host: see check/delivery.hpp.
   kDelivering,
   kDelivered,
+  // This one is only sent. Its sender asks for each change to the address, for `incarnation` milliseconds,
+  // and `version` is the digest of what it knows.
+  kFollowed,
 };
 
 // A record of this tenant is no VM's. It says where the last host with that address is now, and its
 // `incarnation` for how many milliseconds that host may be paused.
 inline constexpr uint64_t kHostsTenant = ~uint64_t{0};
+// To follow an address under this tenant is to follow it under all, and each VM of a host that has it.
+inline constexpr uint64_t kEveryTenant = kHostsTenant - 1;
 
 struct AddressRecord {
   AddressKey key;
@@ -140,6 +145,7 @@ struct SocketQuery {
     kPinged,     // `flow.remote` has answered the ping that left at `asked`
     kDelivers,   // the dead VM at `flow.remote` has closed sockets, and has just answered its host
     kDelivered,  // no longer
+    kConnected,  // a census has found a connection to `flow.remote`
   };
 
   State state = State::kAsked;

@@ -26,6 +26,10 @@ bool LocalVm::is_addressed(const SocketQuery& query) const {
 void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
+    if (query.state == State::kConnected) {
+      follow({query.tenant, query.flow.remote.address}, now);
+      continue;
+    }
     if (query.is_about_remains()) {
       query.host = self_.endpoint;
       if (follow_up_on_remains(query, now) && membership_.is_reachable(query.host))

@@ -1,4 +1,4 @@
-// How a Node gets its log to every other host: directly, and through a third host where that fails.
+// How a Node gets its outbox to the other hosts: directly, and through a third host where that fails.
 #include <algorithm>
 #include <bit>
 
@@ -17,6 +17,8 @@ constexpr uint64_t kThinning = 8;
 constexpr size_t kFewHosts = 16;  // whose backlogs a host can take all at once
 // In so small a fleet. News waits behind a backlog, and each part that is lost holds it up for a tick.
 constexpr int kCopiesOfBacklog = 3;
+constexpr size_t kLatestLookedAt = 32;  // items, for fresh deaths
+constexpr size_t kManyAwaited = 128;
 constexpr size_t kRepeatsATick = 8;  // of what holds no news
 
 }  // namespace
@@ -29,26 +31,61 @@ bool Node::holds_back() {
 // One datagram at a time is on its way to each peer.
 void Node::catch_up(const Endpoint& host, Time now) {
   const OtherHost& state = peers_.at(host);
-  const bool lacking =
-      !state.link.established() || state.answer_due || state.acknowledged < directory_.log_end();
+  const size_t items = outbox_.pending(as_reader(host), kRecordsPerMessage / 2).size();
+  const bool lacking = !state.link.established() || state.answer_due || items != 0;
   if (!lacking) awaited_.erase(host);
   if (!lacking || state.silent || !awaited_.insert(host).second) return;
-  const bool is_small =
-      state.link.established() && directory_.log_end() - state.acknowledged < kRecordsPerMessage / 2;
+  const bool is_small = state.link.established() && items < kRecordsPerMessage / 2;
   if (!is_small || ++small_updates_ <= kSmallUpdatesATick) send_lacking(host, now, bridge_to(host, now));
 }
 
 void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through) {
   const OtherHost& state = peers_.at(host);
   if (!state.link.established()) return send(DatagramKind::kHail, host, now, {}, through);
-  Message update{.to = host, .after = state.acknowledged};
-  directory_.read_log(update, now);
-  const int copies = has_backlog(state) && peers_.size() <= kFewHosts ? kCopiesOfBacklog : 1;
+  Message update{.after = state.acknowledged};
+  fill_update(update, as_reader(host), now);
+  const int copies = peers_.size() <= kFewHosts && has_backlog(host) ? kCopiesOfBacklog : 1;
   for (int made = 0; made < copies; ++made) send(DatagramKind::kUpdate, host, now, update, through);
 }
 
-bool Node::has_backlog(const OtherHost& host) const {
-  return directory_.log_end() - host.acknowledged > 2 * kRecordsPerMessage;
+// Fresh deaths go ahead of a backlog.
+void Node::fill_update(Message& update, const Outbox::Reader& reader, Time now) const {
+  const auto add = [&](const Outbox::Item& item) {
+    const Directory::Dossier* known = directory_.dossier(item.key);
+    if (item.lease != Time()) {
+      AddressRecord& request = update.records.emplace_back();
+      request.key = item.key;
+      request.version = known == nullptr ? 0 : known->digest();
+      request.incarnation = item.lease.count();
+      request.stage = Stage::kFollowed;
+    } else if (known != nullptr) {
+      known->add_records(update.records);
+    }
+  };
+  const std::vector<Outbox::Item> items = outbox_.pending(reader, kRecordsPerMessage + 1);
+  if (items.size() > kRecordsPerMessage) {
+    for (const Outbox::Item& item : outbox_.latest(reader, kLatestLookedAt)) {
+      if (item.number < items.back().number || update.records.size() >= kRecordsPerMessage / 3) break;
+      if (now - item.died < kErrorDue) add(item);
+    }
+  }
+  update.through = outbox_.end();
+  for (const Outbox::Item& item : items) {
+    if (update.records.size() + Directory::Dossier::kMostRecords > kRecordsPerMessage ||
+        &item == items.data() + kRecordsPerMessage) {
+      update.through = item.number - 1;
+      return;
+    }
+    add(item);
+  }
+}
+
+Outbox::Reader Node::as_reader(const Endpoint& host) const {
+  return {host, peers_.at(host).acknowledged, takers_of_all_.contains(host)};
+}
+
+bool Node::has_backlog(const Endpoint& host) const {
+  return outbox_.pending(as_reader(host), 2 * kRecordsPerMessage + 1).size() > 2 * kRecordsPerMessage;
 }
 
 void Node::retransmit_in_turn(Time now) {
@@ -66,16 +103,25 @@ void Node::retransmit(Time now) {
   std::vector<Datagram> stuck;
   for (const Endpoint& host : awaited_) {
     const int tries = ++peers_.at(host).unanswered;
-    // A host that takes every other's backlog answers late, and steady repeats would keep it so for ever.
+    // A host that takes many others' backlogs answers late, and steady repeats would keep it so for ever. Nor
+    // is anything repeated steadily to very many hosts, unless it tells of a fresh death.
+    const std::vector<Outbox::Item> latest = outbox_.latest(as_reader(host), kRecordsPerMessage);
+    const auto is_fresh_death = [&](const Outbox::Item& item) { return now - item.died < kErrorDue; };
+    const bool is_bulk = has_backlog(host) || (awaited_.size() > kManyAwaited && !latest.empty() &&
+                                               std::ranges::none_of(latest, is_fresh_death));
     const int waited = ++peers_.at(host).stuck;
-    if (has_backlog(peers_.at(host)) && peers_.size() > kFewHosts && tries <= kEagerRetries &&
+    if (is_bulk && peers_.size() > kFewHosts && tries <= kEagerRetries &&
         (waited > kEagerRetries ? waited % kLazyRetryTicks != 0
                                 : waited <= kDirectTries || !std::has_single_bit<unsigned>(waited)))
       continue;
     if (tries >= kDirectTries) membership_.set_mute(host, true);
+    if (tries > kEagerRetries && peers_.at(host).as_home == Homes::State::kWorking) {
+      set_home(host, Homes::State::kAway, now);
+      pursue_vms_of(host, now);
+    }
     if (tries > kEagerRetries && tries % kLazyRetryTicks != 0) continue;
     const OtherHost& state = peers_.at(host);
-    const bool is_news = state.link.established() && state.acknowledged < directory_.log_end();
+    const bool is_news = state.link.established() && !latest.empty();
     if (!is_news && awaited_.size() > kRepeatsATick && std::ranges::count(next_in_ring, host) == 0 &&
         random_() % awaited_.size() >= kRepeatsATick) {
       --peers_.at(host).stuck;

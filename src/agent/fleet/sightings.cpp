@@ -26,7 +26,8 @@ void Node::note_overtaking(const Resident& vm, Time now) {
 
 void Node::sighted(const AddressKey& peer, Time time) {
   const Directory::Dossier* vm = directory_.dossier(peer);
-  if (vm == nullptr || time == kNever) return;
+  if (time == kNever) return;
+  if (vm == nullptr) return note_unknown_sender(time);
   note_sighting(peer, time);
   // Even a dead or departed VM's packets, as they come out of a queue, show that this host's link works.
   if (vm->record.host.endpoint != self_.endpoint || overtakers_.contains(peer))
@@ -37,6 +38,11 @@ void Node::sighted(const AddressKey& peer, Time time) {
   }
 }
 
+// It may be a VM that this host has yet to look up, and whose packets fill the queue that holds the answer up.
+void Node::note_unknown_sender(Time time) {
+  if (!is_home_of_all()) membership_.link.note_traffic(time);
+}
+
 void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
   for (const Address& sender : senders) {
     if (const auto host = other_port_of({sender, 0}); host && sender != self_.endpoint.address) {
@@ -44,15 +50,20 @@ void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
       if (membership_.heard_of(*host, time, now)) note_return(*host, now);
     }
     // A packet does not name its tenant, so an address that several use says nothing.
-    if (const Directory::Dossiers vms = directory_.with_address(sender); vms.size() == 1)
-      sighted(vms[0]->record.key, time);
+    const Directory::Dossiers vms = directory_.with_address(sender);
+    if (vms.size() == 1) sighted(vms[0]->record.key, time);
+    if (vms.empty()) note_unknown_sender(time);
   }
 }
 
 // What a VM hears after it has left says nothing of what this host can reach.
 void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Time time) {
   if (vm.departed || vm.resident.keys.empty()) return;
-  for (const Address& sender : senders) sighted({vm.resident.keys[0].tenant, sender}, time);
+  for (const Address& sender : senders) {
+    const AddressKey key{vm.resident.keys[0].tenant, sender};
+    sighted(key, time);
+    if (!is_home_of_all() && !follows_.contains(key)) follow(key, time);
+  }
 }
 
 void Node::answer_inquiry(const Incoming& inquiry, Time now) {

@@ -27,8 +27,9 @@ class Strangers {
   // True if that word is only of an end, so that the address may be in use on another host by now.
   [[nodiscard]] bool may_have_succeeded(const AddressKey& peer, Time now) const;
   Ruling rule(const Address& peer, const LocalVm& vm, Time now);
-  // Has each question about a dead VM go to every host that may have had it.
-  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries, bool has_departed);
+  // Has each question about a dead VM go to every host that may have had it, and a peer on another host be
+  // followed under every tenant.
+  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries, bool has_departed, Time now);
 
  private:
   [[nodiscard]] Directory::Dossiers stand_ins(const Address& peer) const;

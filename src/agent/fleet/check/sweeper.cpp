@@ -227,6 +227,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     std::optional<Census::Result> found;
     try {
       found = vm->census.take(context->host, asked);
+      vm->check.report_peers(found->peers);
     } catch (const std::exception& error) {
       log::warning("connections_not_counted", {{"error", error.what()}});
     }
@@ -321,6 +322,13 @@ void Sweeper::suspect(const std::set<AddressKey>& peers) {
   const std::lock_guard lock(schedule_->mutex);
   schedule_->suspect(peers);
   schedule_->remote.suspect(peers);
+}
+
+// It is news of an address that nobody has.
+void Sweeper::take_census() {
+  const std::lock_guard lock(schedule_->mutex);
+  schedule_->suspect({AddressKey()});
+  for (const auto& [name, vm] : schedule_->remote.vms) vm.forward({.suspects = {Address()}});
 }
 
 void Sweeper::suspect_all() {

@@ -58,6 +58,8 @@ class Sweeper {
   void remove(const std::string& name);
   void suspect(const std::set<AddressKey>& peers);
   void suspect_all();
+  // Brings on a round. Each census relays the peers that it finds, and is taken at least once a minute.
+  void take_census();
   // Hands the VM's check a query or a reply that is addressed to it.
   void deliver(const std::string& name, const SocketQuery& query);
   // Has all of the VM's connections swept. It had left its last host by `left_by`.

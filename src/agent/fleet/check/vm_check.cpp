@@ -201,6 +201,13 @@ void VmCheck::relay_remains(State remains) const {
     context_->relay(name_, {{.state = remains, .tenant = key.tenant, .flow = {{}, {key.address, 0}}}});
 }
 
+void VmCheck::report_peers(const std::set<Address>& peers) const {
+  std::vector<SocketQuery> words;
+  words.reserve(peers.size());
+  for (const Address& peer : peers) words.push_back({.state = State::kConnected, .flow = {{}, {peer, 0}}});
+  context_->pass_on(name_, tenant_, std::move(words));
+}
+
 void VmCheck::tell_of_remains(State remains) const {
   const std::shared_lock lock(context_->consulting);
   relay_remains(remains);

@@ -54,6 +54,8 @@ class VmCheck {
   Time step(const News& news);
   // For the Sweeper's own calls, which cannot meet its destructor.
   void relay_remains(SocketQuery::State remains) const;
+  // Any thread may call it.
+  void report_peers(const std::set<Address>& peers) const;
   [[nodiscard]] const std::vector<AddressKey>& keys() const { return keys_; }
 
  private:

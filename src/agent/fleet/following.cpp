@@ -1,0 +1,150 @@
+// How a Node keeps up with the addresses to which its VMs have connections.
+//
+// It asks the host of an address's last record for every change, which is to follow the address there. While
+// it has no record, or that host may be unable to tell, it also follows the address at its homes, which is a
+// lookup. Requests have leases, so nothing has to be called off. A host that is a home of every address asks
+// for nothing.
+#include <algorithm>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+// How many homes each lookup asks, and how long it is until the next. Most addresses that the first does not
+// find are those of machines outside Nearwire.
+struct Lookup {
+  size_t homes;
+  Time wait;
+};
+constexpr std::array kLookups{Lookup{1, kHeartbeat}, Lookup{3, 16 * kHeartbeat}, Lookup{2, 256 * kHeartbeat},
+                              Lookup{2, kLease / 2}};
+constexpr size_t kFirstOfKnown = 2;  // an address with a record begins with this one
+// In each tick: of the addresses with no record, and of those with one.
+constexpr std::array<size_t, 2> kMostLookups{256, 8};
+
+}  // namespace
+
+void Node::follow(const AddressKey& key, Time now, bool is_for_a_sweep) {
+  if (key.address.is_loopback()) return;
+  const auto [entry, is_new] = follows_.try_emplace(key);
+  entry->second.needed = std::max(entry->second.needed, now);
+  entry->second.is_for_a_sweep |= is_for_a_sweep;
+  if (is_new) index_by_place(key);
+  pursue(key, now);
+}
+
+const Node::Follow* Node::following(const AddressRecord& record) const {
+  for (const AddressKey& key : {record.key, AddressKey{kEveryTenant, record.key.address},
+                                AddressKey{kEveryTenant, record.host.endpoint.address}}) {
+    if (const auto found = follows_.find(key); found != follows_.end()) return &found->second;
+  }
+  return nullptr;
+}
+
+// Call it whenever something that it reads may have changed.
+void Node::pursue(const AddressKey& key, Time now) {
+  if (is_home_of_all()) return;
+  Follow& state = follows_.at(key);
+  const AddressRecord* known = directory_.find(key);
+  const std::optional<Endpoint> source = known != nullptr             ? known->host.endpoint
+                                         : key.tenant == kEveryTenant ? other_port_of({key.address, 0})
+                                                                      : std::nullopt;
+  if (source && peers_.contains(*source) && (source != state.source || now - state.renewed >= kLease / 2)) {
+    state.source = *source;
+    state.renewed = now;
+    request(*source, key, kLease);
+  }
+  if (!needs_homes(key, state)) {
+    plan_lookup(key, state, kForever);
+    state.lookups = 0;
+  } else if (state.lookup_due == kForever) {
+    plan_lookup(key, state, now);
+  }
+}
+
+// A connection that outlasts a death may be to a next owner.
+bool Node::needs_homes(const AddressKey& key, const Follow& state) const {
+  const AddressRecord* known = directory_.find(key);
+  if (known == nullptr) return true;
+  const Endpoint& host = known->host.endpoint;
+  if (host == self_.endpoint) return false;
+  return !peers_.contains(host) || peers_.at(host).as_home == Homes::State::kAway || membership_.failing(host) ||
+         (known->fate != VmFate::kRunning && state.needed > known->since + kShortCut);
+}
+
+void Node::pursue_vms_of(const Endpoint& host, Time now) {
+  for (const Directory::Dossier* known : directory_.on_host(host.address)) {
+    if (follows_.contains(known->record.key)) pursue(known->record.key, now);
+  }
+}
+
+bool Node::follow_again(const AddressKey& key, Time now) {
+  const auto found = follows_.find(key);
+  if (found == follows_.end()) return false;
+  found->second.renewed = kNever;
+  pursue(key, now);
+  return true;
+}
+
+void Node::look_up_again(const AddressKey& key, Time now) {
+  Follow& state = follows_.at(key);
+  if (state.lookup_due == kForever || state.lookups == 0) return;
+  state.lookups = 0;
+  plan_lookup(key, state, now + kTick);
+}
+
+void Node::plan_lookup(const AddressKey& key, Follow& state, Time due) {
+  if (state.lookup_due != kForever) {
+    for (auto& queue : lookups_) queue.erase({state.lookup_due, key});
+  }
+  state.lookup_due = due;
+  if (due != kForever) lookups_.at(directory_.find(key) == nullptr ? 0 : 1).emplace(due, key);
+}
+
+void Node::make_lookups(Time now) {
+  for (size_t kind = 0; kind < lookups_.size(); ++kind) {
+    const auto& queue = lookups_.at(kind);
+    const size_t most = is_overloaded() ? membership_.overload.ration() : SIZE_MAX;
+    while (!queue.empty() && queue.begin()->first <= now &&
+           lookups_made_.at(kind) < std::min(most, kMostLookups.at(kind))) {
+      const AddressKey key = queue.begin()->second;
+      Follow& state = follows_.at(key);
+      plan_lookup(key, state, kForever);
+      if (!needs_homes(key, state)) continue;
+      if (directory_.find(key) != nullptr) state.lookups = std::max(state.lookups, kFirstOfKnown);
+      const Lookup& lookup = kLookups.at(std::min(state.lookups++, kLookups.size() - 1));
+      std::vector<Endpoint> homes = homes_.of(key.address);
+      std::erase(homes, self_.endpoint);
+      std::ranges::stable_partition(
+          homes, [&](const Endpoint& home) { return !membership_.is_mute(home) && !membership_.failing(home); });
+      homes.resize(std::min(homes.size(), lookup.homes));
+      for (const Endpoint& home : homes) request(home, key, 2 * lookup.wait);
+      plan_lookup(key, state, now + lookup.wait);
+      ++lookups_made_.at(kind);
+    }
+  }
+}
+
+void Node::request(const Endpoint& host, const AddressKey& key, Time lease) {
+  if (takers_of_all_.contains(host)) return;
+  outbox_.add(host, {.key = key, .lease = lease});
+  behind_.insert(host);
+}
+
+void Node::renew_follows(Time now) {
+  std::erase_if(followers_, [&](const auto& entry) { return entry.second <= now; });
+  for (auto next = follows_.begin(); next != follows_.end();) {
+    const AddressKey key = next->first;
+    if (now - next->second.needed < kInterest) {
+      pursue(key, now);
+      ++next;
+      continue;
+    }
+    plan_lookup(key, next->second, kForever);
+    next = follows_.erase(next);
+    index_by_place(key);
+  }
+}
+
+}  // namespace nearwire::fleet
