@@ -1,6 +1,6 @@
 find_package(GTest REQUIRED)
 
-add_library(fleet_simulation STATIC referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
+add_library(fleet_simulation STATIC churn.cpp referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet)
 
 add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp

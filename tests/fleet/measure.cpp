@@ -1,104 +1,59 @@
-// Prints what the fleet protocol costs each host, and how fast it is: fleet_measure HOSTS VMS_PER_HOST.
-// Time is the protocol's own, with its hashing, and without the kernel's work on each packet.
+// Prints what the fleet protocol costs each host in churn, and how fast it is:
+// fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED]]. See churn.hpp.
 #include <fmt/format.h>
+#include <malloc.h>
 
-#include "simulation.hpp"
+#include "churn.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
-// `action` returns the time to the slowest verdict, if it has one.
-void report(Simulation& fleet, const char* what, const std::function<Time()>& action) {
-  const size_t earlier = fleet.condemnations();
-  const Time start = fleet.now;
-  const Time slowest = action();
-  double packets = 0;
-  double work = 0;
-  size_t most_packets = 0;
-  double most_work = 0;
-  for (auto& machine : fleet.machines) {
-    const double milliseconds = std::chrono::duration<double, std::milli>(machine.work).count();
-    packets += static_cast<double>(machine.packets);
-    work += milliseconds;
-    most_packets = std::max(most_packets, machine.packets);
-    most_work = std::max(most_work, milliseconds);
-    machine.packets = 0;
-    machine.work = {};
-  }
-  const auto hosts = static_cast<double>(fleet.machines.size());
-  fmt::print("| {} | {} | {:.0f} | {} | {:.2f} | {:.2f} | {} | {} |\n", what, (fleet.now - start) / 1s,
-             packets / hosts, most_packets, work / hosts, most_work, slowest.count(),
-             fleet.condemnations() - earlier);
+void report(const char* what, const Churn::Costs& costs) {
+  fmt::print("| {} | {:.0f} | {:.0f} | {:.0f} | {:.0f} | {:.4f} | {} | {} | {} | {} | {} |\n", what, costs.packets,
+             costs.most_packets, costs.worst_second, costs.last_second, costs.cores, costs.errors,
+             costs.late_errors, costs.slowest.count(), costs.false_resets, costs.false_verdicts);
   std::fflush(stdout);
 }
 
-void measure(size_t hosts, size_t vms_per_host) {
-  Simulation fleet(hosts, vms_per_host, std::random_device()(), {.measure_work = true});
-
+void measure(size_t hosts, size_t vms_per_host, Time span, uint64_t seed) {
+  Churn churn(hosts, vms_per_host, seed);
+  Simulation& fleet = churn.fleet;
   fmt::print(
-      "| Event | Seconds | Packets a host | most | CPU ms a host | most | Slowest verdict, ms | Verdicts "
-      "|\n");
-  const auto wait = [&](Time span) {
-    fleet.run(span);
-    return 0ms;
+      "| Event | Packets a second | Busiest host | Worst second | Last second | Cores | Errors | Late | "
+      "Slowest, ms | False resets | False verdicts |\n");
+  report("Warming up", churn.run(4s));
+  report("Churn", churn.run(span));
+  constexpr size_t kSample = 7;
+  const size_t records = fleet.machines[kSample].agent->directory().size();
+  fleet.machines[kSample].files = fleet.machines[kSample].saved();
+  const size_t used = mallinfo2().uordblks + mallinfo2().hblkhd;
+  fleet.machines[kSample].agent.reset();
+  fmt::print("One agent had {} records, in {:.1f} MiB\n", records,
+             static_cast<double>(used - mallinfo2().uordblks - mallinfo2().hblkhd) / (1 << 20));
+  report("It restarts", churn.run(3s, [&] { fleet.restart_agent(kSample, true); }));
+  report("A host crashes", churn.run(3s, [&] { churn.crash_host(kSample + 1); }));
+  report("All agents restart", churn.run(10s, [&] {
+    fleet.reboot(kSample + 1);
+    for (size_t host = 0; host < hosts; ++host) fleet.restart_agent(host, true);
+  }));
+  const auto part = [&](int side) {
+    for (size_t host = 0; host < hosts; host += 2) fleet.machines[host].side = side;
   };
-  const auto await_verdict = [&](size_t vm,
-                                 const std::function<bool(const Simulation::Machine&)>& observers = {}) {
-    const Time start = fleet.now;
-    fleet.run(3s);
-    return fleet.slowest(vm, start, observers);
-  };
-  report(fleet, "All have joined", [&] { return wait(1s); });
-  report(fleet, "Nothing", [&] { return wait(10s); });
-  report(fleet, "100 migrations", [&] {
-    for (size_t move = 0; move < 100; ++move) {
-      fleet.migrate(hosts + move, move % hosts, (move + hosts / 3) % hosts);
-      fleet.run(100ms);
-    }
-    return 0ms;
-  });
-  report(fleet, "An agent restarts with no state", [&] {
-    fleet.restart_agent(7);
-    return wait(3s);
-  });
-  report(fleet, "1% loss", [&] {
-    fleet.loss = 0.01;
-    fleet.run(10s);
-    fleet.loss = 0;
-    return 0ms;
-  });
-  report(fleet, "A VM crashes", [&] {
-    fleet.crash_vm(5, 5);
-    return await_verdict(5);
-  });
-  report(fleet, "A host crashes", [&] {
-    fleet.crash_host(9);
-    return await_verdict(9);
-  });
-  report(fleet, "A 25th of the hosts crash", [&] {
-    for (size_t host = 0; host < hosts / 25; ++host) fleet.crash_host(10 + host);
-    return await_verdict(10);
-  });
-  report(fleet, "Nothing, with those silent", [&] { return wait(10s); });
-  report(fleet, "Every other host is cut off", [&] {
-    for (size_t host = 0; host < hosts; host += 2) fleet.machines[host].side = 1;
-    return await_verdict(4, [](const auto& machine) { return machine.side == 0; });
-  });
-  report(fleet, "The partition heals", [&] {
-    for (auto& machine : fleet.machines) machine.side = 0;
-    return wait(3s);
-  });
+  report("A cut into halves", churn.run(10s, [&] { part(1); }));
+  report("It heals", churn.run(10s, [&] { part(0); }));
 }
 
 }  // namespace
 }  // namespace nearwire::fleet
 
 int main(int argc, char** argv) {
-  const size_t hosts = argc == 3 ? std::strtoul(argv[1], nullptr, 10) : 0;
-  const size_t vms_per_host = argc == 3 ? std::strtoul(argv[2], nullptr, 10) : 0;
-  if (hosts < 50 || hosts > 65535 || vms_per_host < 3) {
-    fmt::print(stderr, "usage: fleet_measure HOSTS VMS_PER_HOST, with at least 50 and 3\n");
+  const auto number = [&](int index, uint64_t otherwise) {
+    return index < argc ? std::strtoull(argv[index], nullptr, 10) : otherwise;
+  };
+  if (number(1, 0) < 50 || number(1, 0) > 65535 || number(2, 0) < 3 || number(3, 1) == 0) {
+    fmt::print(stderr, "usage: fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED]], with at least 50 and 3\n");
     return 2;
   }
-  nearwire::fleet::measure(hosts, vms_per_host);
+  nearwire::fleet::measure(number(1, 0), number(2, 0), std::chrono::seconds(number(3, 10)),
+                           number(4, std::random_device()()));
 }

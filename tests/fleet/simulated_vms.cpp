@@ -135,7 +135,7 @@ void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time ma
     schedule_sweep(host, key);
   }
   if (made_from == kNever)
-    at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); });
+    at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); }, host);
 }
 
 // As with a Sweeper, a VM is counted if it has made a connection, and once a minute.

@@ -52,7 +52,7 @@ void Simulation::run(Time span) {
     now = std::max(now, due.key());
     if (machines.size() > kLargeFleet)
       std::ranges::stable_sort(due.mapped(), {}, [](const auto& event) { return event.first; });
-    if (machines.size() > kLargeFleet && is_booting_) share_out(due.mapped());
+    if (machines.size() > kLargeFleet && (is_booting_ || options_.has_threads)) share_out(due.mapped());
     for (const auto& [host, action] : due.mapped()) action();
   }
   now = end;
@@ -245,10 +245,10 @@ void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
 void Simulation::step(size_t host, const Action& action) {
   Machine& machine = machines[host];
   if (!machine.working()) return;
-  const auto start = options_.measure_work ? processor_time() : 0ns;
+  const auto start = measures_work ? processor_time() : 0ns;
   action(*machine.agent, now + machine.clock);
   Node::Effects effects = machine.agent->take_effects(now + machine.clock);
-  if (options_.measure_work) machine.work += processor_time() - start;
+  if (measures_work) machine.work += processor_time() - start;
   take_effects(host, std::move(effects));
 }
 

@@ -128,7 +128,7 @@ class Simulation {
   struct Options {
     bool clocks_differ = false;
     bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
-    bool measure_work = false;
+    bool has_threads = false;    // after the boot too, for a large fleet with no loss, racks or taps
     Patience patience{};
   };
 
@@ -182,6 +182,7 @@ class Simulation {
   std::function<bool(size_t from, size_t to)> cut;
   Racks racks;
   bool icmp_filtered = false;
+  bool measures_work = false;
   std::function<void(const Node::Datagram&, const Endpoint& source)> tap;
   std::function<void(size_t socket, size_t judge)> on_reset;      // by an agent
   std::function<void(size_t listener, size_t speaker)> on_heard;  // by a working agent

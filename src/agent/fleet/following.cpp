@@ -55,7 +55,7 @@ void Node::pursue(const AddressKey& key, Time now) {
     state.renewed = now;
     request(*source, key, kLease);
   }
-  if (!needs_homes(key, state)) {
+  if (!needs_homes(key, state, now)) {
     plan_lookup(key, state, kForever);
     state.lookups = 0;
   } else if (state.lookup_due == kForever) {
@@ -63,13 +63,15 @@ void Node::pursue(const AddressKey& key, Time now) {
   }
 }
 
-// A connection that outlasts a death may be to a next owner.
-bool Node::needs_homes(const AddressKey& key, const Follow& state) const {
+// A connection that outlasts a death or a host may be to a next owner.
+bool Node::needs_homes(const AddressKey& key, const Follow& state, Time now) const {
   const AddressRecord* known = directory_.find(key);
   if (known == nullptr) return true;
   const Endpoint& host = known->host.endpoint;
   if (host == self_.endpoint) return false;
-  return !peers_.contains(host) || peers_.at(host).as_home == Homes::State::kAway || membership_.failing(host) ||
+  if (!peers_.contains(host)) return true;
+  if (membership_.failing(host)) return now - state.needed < kShortCut;
+  return peers_.at(host).as_home == Homes::State::kAway ||
          (known->fate != VmFate::kRunning && state.needed > known->since + kShortCut);
 }
 
@@ -102,8 +104,10 @@ void Node::plan_lookup(const AddressKey& key, Follow& state, Time due) {
   if (due != kForever) lookups_.at(directory_.find(key) == nullptr ? 0 : 1).emplace(due, key);
 }
 
+// Those of addresses with a record wait while many hosts are in doubt.
 void Node::make_lookups(Time now) {
-  for (size_t kind = 0; kind < lookups_.size(); ++kind) {
+  const size_t kinds = is_overloaded() || membership_.has_many_doubts() ? 1 : lookups_.size();
+  for (size_t kind = 0; kind < kinds; ++kind) {
     const auto& queue = lookups_.at(kind);
     const size_t most = is_overloaded() ? membership_.overload.ration() : SIZE_MAX;
     while (!queue.empty() && queue.begin()->first <= now &&
@@ -111,7 +115,7 @@ void Node::make_lookups(Time now) {
       const AddressKey key = queue.begin()->second;
       Follow& state = follows_.at(key);
       plan_lookup(key, state, kForever);
-      if (!needs_homes(key, state)) continue;
+      if (!needs_homes(key, state, now)) continue;
       if (directory_.find(key) != nullptr) state.lookups = std::max(state.lookups, kFirstOfKnown);
       const Lookup& lookup = kLookups.at(std::min(state.lookups++, kLookups.size() - 1));
       std::vector<Endpoint> homes = homes_.of(key.address);

@@ -128,7 +128,6 @@ void Node::tick(Time now) {
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   if (round.is_witness) effects_.overhear_strays_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
-  for (const Endpoint& host : round.pressed) pursue_vms_of(host, now);
   if (!round.pressed.empty()) suspect_vacant_addresses(now);
   if (!round.judged.empty()) judge(round.judged, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);

@@ -266,7 +266,7 @@ class Node {
 
   [[nodiscard]] const Follow* following(const AddressRecord& record) const;
   void pursue(const AddressKey& key, Time now);
-  [[nodiscard]] bool needs_homes(const AddressKey& key, const Follow& state) const;
+  [[nodiscard]] bool needs_homes(const AddressKey& key, const Follow& state, Time now) const;
   void pursue_vms_of(const Endpoint& host, Time now);
   // False if it is not followed.
   bool follow_again(const AddressKey& key, Time now);
