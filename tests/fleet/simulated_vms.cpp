@@ -20,6 +20,7 @@ size_t Simulation::start_unregistered_vm(size_t vm, size_t host) {
   const size_t run = runs.size();
   runs.push_back({{{key(vm)}, random_(), {static_cast<int32_t>(run + 1), 0}}, host});
   owners_[key(vm).address] = run;
+  runs_at_.emplace(key(vm).address, run);
   return run;
 }
 
@@ -103,11 +104,7 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   runs[run].is_outsider = false;
   Registration vm{run, node.welcome(resident, arrival, local)};
   vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kWaitForReview));
-  if (arrival == Arrival::kNew) {
-    vm.planner.suspect_all(local);
-  } else {
-    for (const AddressKey& peer : node.unsettled_addresses(local)) vm.planner.suspect(peer.address, local);
-  }
+  if (arrival == Arrival::kNew) vm.planner.suspect_all(local);
   machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
   schedule_sweep(host, resident.keys[0]);
 }
@@ -126,14 +123,20 @@ void Simulation::note_end(size_t host, size_t run) {
 // census.
 void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time made_from) {
   if (sockets.empty()) return;
-  for (auto& [key, vm] : machines[host].vms) {
-    for (const size_t socket : runs[vm.run].sockets) {
-      const AddressKey& peer = runs[sockets[socket ^ 1].run].resident.keys[0];
-      if (sockets[socket].open() && sockets[socket].made >= made_from && peers.contains(peer))
-        vm.planner.suspect(peer.address, now + machines[host].clock);
+  std::set<AddressKey> concerned;
+  for (const AddressKey& peer : peers) {
+    for (auto [next, end] = runs_at_.equal_range(peer.address); next != end; ++next) {
+      for (const size_t far : runs[next->second].sockets) {
+        const TcpEnd& own = sockets[far ^ 1];
+        const auto vm = machines[host].vms.find(runs[own.run].resident.keys[0]);
+        if (vm == machines[host].vms.end() || vm->second.run != own.run || !own.open() || own.made < made_from)
+          continue;
+        vm->second.planner.suspect(peer.address, now + machines[host].clock);
+        concerned.insert(vm->first);
+      }
     }
-    schedule_sweep(host, key);
   }
+  for (const AddressKey& vm : concerned) schedule_sweep(host, vm);
   if (made_from == kNever)
     at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); }, host);
 }
@@ -169,7 +172,7 @@ void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
   const Time due = std::max(now + 1ms, found->second.planner.next_sweep() - machine.clock);
   if (due >= found->second.sweep_at) return;
   found->second.sweep_at = due;
-  at(due, [this, host, vm] { sweep(host, vm); });
+  at(due, [this, host, vm] { sweep(host, vm); }, host);
 }
 
 void Simulation::sweep(size_t host, const AddressKey& vm) {
@@ -277,7 +280,7 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
     if (!runs[owner].audible() || runs[owner].host != to_host) return;
     overhear(from_run, owner);
     deliver(owner);
-  });
+  }, to_host);
 }
 
 void Simulation::overhear(size_t from_run, size_t to_run, bool is_stray) {

@@ -124,6 +124,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
       machine.vms.at(key).departed = vm.departed;
       if (vm.departed) node.depart(runs[vm.run].resident, local);
     }
+    suspect(host, node.unsettled_addresses(local));
     for (const AddressRecord& record : node.departures()) {
       if (!machine.vms.contains(record.key)) node.process_ended(record, local);
     }
@@ -273,7 +274,7 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
   for (const SocketQuery& query : effects.queries)
-    at(now + 1ms, [this, host, query] { take_query(host, query); });
+    at(now + 1ms, [this, host, query] { take_query(host, query); }, host);
   schedule_tick(host);
   if (effects.wants_census) at(now + 1ms, [this, host] { take_census(host); }, host);
   // An agent that is reminded of a VM watches its process.
@@ -285,7 +286,8 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   if (effects.changes.suspect.empty() && !effects.suspect_all) return;
   suspect(host, effects.changes.suspect);
   for (auto& [key, vm] : machine.vms) {
-    if (effects.suspect_all) vm.planner.suspect_all(now + machine.clock);
+    if (!effects.suspect_all) break;
+    vm.planner.suspect_all(now + machine.clock);
     schedule_sweep(host, key);
   }
   if (options_.note_condemned) note_condemned(host, std::move(effects.changes.suspect));

@@ -239,6 +239,7 @@ class Simulation {
   size_t booted_ = 0;
   bool is_booting_ = true;
   std::map<Address, size_t> owners_;  // the latest run at each address
+  std::multimap<Address, size_t> runs_at_;
 };
 
 }  // namespace nearwire::fleet

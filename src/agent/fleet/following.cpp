@@ -47,6 +47,10 @@ void Node::pursue(const AddressKey& key, Time now) {
   if (is_home_of_all()) return;
   Follow& state = follows_.at(key);
   const AddressRecord* known = directory_.find(key);
+  // Any connection to a next owner is found by the sweep that follows its news.
+  if (const Directory::Dossier* vm = directory_.dossier(key);
+      vm != nullptr && vm->death && state.needed < vm->born && vm->record.fate == VmFate::kRunning)
+    return plan_lookup(key, state, kForever);
   const std::optional<Endpoint> source = known != nullptr             ? known->host.endpoint
                                          : key.tenant == kEveryTenant ? other_port_of({key.address, 0})
                                                                       : std::nullopt;

@@ -35,6 +35,8 @@ class Overload {
   }
 
   [[nodiscard]] bool is_on() const { return is_on_; }
+  // Doubts have lately turned out wrong.
+  [[nodiscard]] bool is_near() const { return level_ > 0; }
   // Their word that they have not heard a host then means little.
   [[nodiscard]] bool is_on_for_witnesses(Time now) const { return now - witnesses_overloaded_ < kPressingAt; }
   // How many hosts may be asked again in this round. It grows only while their answers are prompt.

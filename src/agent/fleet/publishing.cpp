@@ -95,20 +95,20 @@ void Node::add_follower(const Endpoint& host, const AddressRecord& request, Time
 // Each address whose homes change goes to the new ones.
 void Node::set_home(const Endpoint& host, Homes::State state, Time now) {
   const Homes::Arc arc = homes_.arc_of(host);
-  std::vector<std::pair<AddressKey, std::vector<Endpoint>>> earlier;
+  std::vector<std::pair<const Directory::Dossier*, std::vector<Endpoint>>> earlier;
   auto next = by_place_.lower_bound({arc.after + 1, {}});
-  for (; earlier.size() < by_place_.size(); ++next) {
+  for (size_t left = by_place_.size(); left > 0; --left, ++next) {
     if (next == by_place_.end()) next = by_place_.begin();
-    if (!arc.contains(next->first)) break;
-    earlier.emplace_back(next->second, homes_.of(next->second.address));
+    const auto& [place, key] = *next;
+    if (!arc.contains(place)) break;
+    if (follows_.contains(key)) look_up_again(key, now);
+    if (const Directory::Dossier* known = directory_.dossier(key); known != nullptr && known->is_passed_on)
+      earlier.emplace_back(known, homes_.of(key.address));
   }
   homes_.set(host, state);
   peers_.at(host).as_home = state;
-  for (const auto& [key, old_homes] : earlier) {
-    const Directory::Dossier* known = directory_.dossier(key);
-    if (follows_.contains(key)) look_up_again(key, now);
-    if (known == nullptr || !known->is_passed_on) continue;
-    for (const Endpoint& home : homes_.of(key.address)) {
+  for (const auto& [known, old_homes] : earlier) {
+    for (const Endpoint& home : homes_.of(known->record.key.address)) {
       if (std::ranges::count(old_homes, home) == 0) tell(home, *known);
     }
   }
