@@ -3,7 +3,7 @@ find_package(GTest REQUIRED)
 add_library(fleet_simulation STATIC churn.cpp referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet)
 
-add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp
+add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp following_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp
                overload_test.cpp patience_test.cpp protocol_test.cpp restart_test.cpp restarted_judge_test.cpp second_faults_test.cpp store_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
 target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gmock GTest::gtest_main)
 # In shards, which run side by side. With a sanitizer all of them together take five minutes.

@@ -99,22 +99,12 @@ Churn::Costs Churn::run(Time span, const std::function<void()>& event) {
   };
   for (auto& machine : fleet.machines) machine.packets = 0, machine.work = {};
   fleet.measures_work = true;
-  std::map<int,size_t> kinds;
-  if (getenv("KINDS")) fleet.tap = [&](const Node::Datagram& d, const Endpoint& s) {
-    auto m = *decode(std::string_view(d.bytes).substr(0, d.bytes.size() - 16), 0ms);
-    int k = (int)m.kind * 10;
-    if (m.kind == DatagramKind::kUpdate && !m.records.empty()) k += m.records[0].stage == Stage::kFollowed ? (m.records[0].incarnation > 1000000 ? 1 : 2) : m.through == 0 ? 4 : 3;
-    if (m.kind == DatagramKind::kQueries) k = 100000 + (int)m.queries[0].state;
-    ++kinds[k];
-    for (auto& r : m.records) if (r.stage != Stage::kFollowed && r.version > 30 && r.version < 36) printf("%ld %d>%d %s v%lu inc %lx fate %d host %d since %ld\n", fleet.now.count(), s.port, d.to.port, r.key.address.text().c_str(), r.version, r.incarnation & 0xfff, (int)r.fate, r.host.endpoint.port, r.since.count());
-  };
   const auto hosts = static_cast<double>(fleet.machines.size());
   for (Time passed = kStep; passed <= span; passed += kStep) {
     replacements_ += static_cast<double>(population_) / (kLifetime / kStep);
     for (; replacements_ >= 1; --replacements_) replace_one();
     fleet.run(kStep);
     if (passed % 1s != 0s) continue;
-    if (getenv("KINDS")) { for (auto [k, n] : kinds) printf(k >= 100000 ? "q%d/%d=%.0f " : "%x/%d=%.0f ", k >= 100000 ? k - 100000 : k / 10, k % 10, 2 * n / hosts); puts(""); fflush(stdout); kinds.clear(); }
     double packets = 0;
     for (const auto& machine : fleet.machines) packets += static_cast<double>(machine.packets) / hosts;
     costs.last_second = packets - std::exchange(costs.packets, packets);

@@ -1,5 +1,7 @@
 // Stands in for the other hosts of a large fleet, so that one real agent can be tested at that size:
 // fleet_crowd KEY_FILE AGENT HOSTS VMS_PER_HOST. Each is a real Node that talks to that agent alone.
+// It has only the VMs that the agent would hear of: those of whose addresses it is a home, those that it has
+// asked any host about, and the first kAlwaysHeard.
 //
 // Host h listens at 10.3.0.1 + h, and its VM v has 10.64.0.1 + h * VMS_PER_HOST + v. Run it in a namespace to
 // which those addresses are local. It reads commands, and prints a line when the agent has heard the outcome:
@@ -24,6 +26,7 @@ namespace {
 
 constexpr uint32_t kFirstHost = 0x0a030001;
 constexpr uint32_t kFirstVm = 0x0a400001;
+constexpr size_t kAlwaysHeard = 128;
 constexpr int kBatch = 4096;  // datagrams, between two looks for a command
 
 Address address(uint32_t number) {
@@ -42,7 +45,14 @@ class Crowd {
     for (size_t host = 0; host < hosts; ++host)
       nodes_.emplace_back(HostBoot{{address(kFirstHost + host), agent.port}, host + 1}, secret,
                           std::vector{agent}, host);
-    for (size_t vm = 0; vm < incarnations_.size(); ++vm) start(vm, steady_now() - kLongestDrain);
+    Homes homes(agent);
+    for (size_t host = 0; host < hosts; ++host)
+      homes.set({address(kFirstHost + host), agent.port}, Homes::State::kWorking);
+    for (size_t vm = 0; vm < incarnations_.size(); ++vm) {
+      incarnations_[vm] = ++last_incarnation_;
+      if (vm < kAlwaysHeard || homes.arc_of(agent).contains(Homes::place_of(address(kFirstVm + vm))))
+        reveal(vm);
+    }
   }
 
   void run() {
@@ -70,21 +80,37 @@ class Crowd {
     return {{{hash_of(""), address(kFirstVm + vm)}}, incarnations_.at(vm), {1, vm}};
   }
 
-  void start(size_t vm, Time now) {
-    incarnations_.at(vm) = ++last_incarnation_;
-    nodes_.at(vm / vms_per_host_).welcome(resident(vm), Arrival::kNew, now);
+  void reveal(size_t vm) {
+    if (vm >= incarnations_.size() || !revealed_.insert(vm).second) return;
+    Node& node = nodes_.at(vm / vms_per_host_);
+    node.welcome(resident(vm), Arrival::kNew, steady_now() - kLongestDrain);
+    if (deaths_.contains(vm)) node.directory().end(resident(vm), VmFate::kDead, deaths_.at(vm));
     behind_.insert(vm / vms_per_host_);
+    flush(vm / vms_per_host_);
   }
 
   void obey(const std::string& line) {
     if (line == "sync") return;
     const size_t vm = std::stoul(line.substr(line.find(' ')));
     const size_t host = vm / vms_per_host_;
-    nodes_.at(host).directory().end(resident(vm), VmFate::kDead, steady_now());
+    const Resident last = resident(vm);
+    deaths_[vm] = steady_now();
+    if (line.starts_with("replace")) {
+      deaths_.erase(vm);
+      incarnations_.at(vm) = ++last_incarnation_;
+    }
+    if (!revealed_.contains(vm)) return;
+    nodes_.at(host).directory().end(last, VmFate::kDead, steady_now());
     behind_.insert(host);
     flush(host);
-    if (line.starts_with("replace")) start(vm, steady_now());
+    if (!deaths_.contains(vm)) nodes_.at(host).welcome(resident(vm), Arrival::kNew, steady_now());
     flush(host);
+  }
+
+  static uint32_t number_of(const Address& address) {
+    uint32_t raw = 0;
+    std::memcpy(&raw, address.raw(), sizeof raw);
+    return ntohl(raw);
   }
 
   // The agent's kernel is taken to answer every ping. Only its observers have anything to say unprompted.
@@ -108,9 +134,10 @@ class Crowd {
       if (size <= 0) return;
       const std::string_view datagram(bytes.data(), size);
       const Message message = opened(datagram);
-      uint32_t raw = 0;
-      std::memcpy(&raw, message.to.address.raw(), sizeof raw);
-      const size_t host = ntohl(raw) - kFirstHost;
+      const size_t host = number_of(message.to.address) - kFirstHost;
+      for (const AddressRecord& record : message.records) {
+        if (record.stage == Stage::kFollowed) reveal(number_of(record.key.address) - kFirstVm);
+      }
       if (message.kind == DatagramKind::kRoster) continue;
       nodes_.at(host).receive(datagram, agent_, steady_now());
       behind_.insert(host);
@@ -150,6 +177,8 @@ class Crowd {
   std::deque<Node> nodes_;
   std::vector<uint64_t> incarnations_;  // by VM
   uint64_t last_incarnation_ = kLeastChosenIncarnation;
+  std::set<size_t> revealed_;
+  std::map<size_t, Time> deaths_;
   std::set<size_t> behind_;  // the hosts of which the agent lacks news
 };
 

@@ -9,9 +9,10 @@ namespace nearwire::fleet {
 namespace {
 
 void report(const char* what, const Churn::Costs& costs) {
-  fmt::print("| {} | {:.0f} | {:.0f} | {:.0f} | {:.0f} | {:.4f} | {} | {} | {} | {} | {} |\n", what, costs.packets,
-             costs.most_packets, costs.worst_second, costs.last_second, costs.cores, costs.errors,
-             costs.late_errors, costs.slowest.count(), costs.false_resets, costs.false_verdicts);
+  fmt::print("| {} | {:.0f} | {:.0f} | {:.0f} | {:.0f} | {:.4f} | {} | {} | {} | {} | {} |\n", what,
+             costs.packets, costs.most_packets, costs.worst_second, costs.last_second, costs.cores,
+             costs.errors, costs.late_errors, costs.slowest.count(), costs.false_resets,
+             costs.false_verdicts);
   std::fflush(stdout);
 }
 

@@ -12,10 +12,11 @@ constexpr size_t kHosts = 100;
 constexpr size_t kJudge = 20;
 constexpr size_t kVictim = 63;
 constexpr Time kPromise = 2s;
+constexpr Time kLookedUp = kCensus + kHeartbeat;  // following_test.cpp has the younger connections
 
 class Observers : public testing::Test {
  protected:
-  Observers() { fleet.run(Time(seed % 200)); }
+  Observers() { fleet.run(kLookedUp + Time(seed % 200)); }
   void TearDown() override {
     if (HasFailure()) std::cerr << "seed " << seed << '\n';
   }
@@ -58,6 +59,7 @@ class Observers : public testing::Test {
     constexpr size_t kMover = kHosts - 1;
     const size_t kept = fleet.connect(judge, kMover);
     const size_t run = fleet.run_of(kMover);
+    fleet.run(kLookedUp);
     pause(1min);
     freeze();
     fleet.lose_in_transit(kMover, kMover);

@@ -129,7 +129,8 @@ void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time ma
       for (const size_t far : runs[next->second].sockets) {
         const TcpEnd& own = sockets[far ^ 1];
         const auto vm = machines[host].vms.find(runs[own.run].resident.keys[0]);
-        if (vm == machines[host].vms.end() || vm->second.run != own.run || !own.open() || own.made < made_from)
+        if (vm == machines[host].vms.end() || vm->second.run != own.run || !own.open() ||
+            own.made < made_from)
           continue;
         vm->second.planner.suspect(peer.address, now + machines[host].clock);
         concerned.insert(vm->first);
@@ -138,30 +139,32 @@ void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time ma
   }
   for (const AddressKey& vm : concerned) schedule_sweep(host, vm);
   if (made_from == kNever)
-    at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); }, host);
+    at(
+        now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); }, host);
 }
 
 // As with a Sweeper, a VM is counted if it has made a connection, and once a minute.
 void Simulation::take_census(size_t host) {
   Machine& machine = machines[host];
   if (!machine.working()) return;
-  std::vector<AddressKey> peers;
+  std::vector<std::pair<AddressKey, uint64_t>> peers;  // each with its partner
   for (auto& [key, vm] : machine.vms) {
     if (now - vm.counted < 1min) continue;
     vm.counted = now;
     for (const size_t socket : runs[vm.run].sockets) {
       if (sockets[socket].open() && sockets[socket].traffic != Traffic::kDatagrams)
-        peers.push_back(runs[sockets[socket ^ 1].run].resident.keys[0]);
+        peers.emplace_back(runs[sockets[socket ^ 1].run].resident.keys[0], runs[vm.run].resident.incarnation);
     }
   }
-  if (options_.note_condemned && (machine.followed_vms != owners_.size() || now - machine.all_followed >= 1min)) {
+  if (options_.note_condemned &&
+      (machine.followed_vms != owners_.size() || now - machine.all_followed >= 1min)) {
     machine.followed_vms = owners_.size();
     machine.all_followed = now;
-    for (const auto& [address, run] : owners_) peers.push_back({0, address});
+    for (const auto& [address, run] : owners_) peers.emplace_back(AddressKey{0, address}, run);
   }
   if (peers.empty()) return;
   step(host, [&](Node& node, Time local) {
-    for (const AddressKey& peer : peers) node.follow(peer, local);
+    for (const auto& [peer, partner] : peers) node.follow(peer, local, partner);
   });
 }
 
@@ -172,7 +175,8 @@ void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
   const Time due = std::max(now + 1ms, found->second.planner.next_sweep() - machine.clock);
   if (due >= found->second.sweep_at) return;
   found->second.sweep_at = due;
-  at(due, [this, host, vm] { sweep(host, vm); }, host);
+  at(
+      due, [this, host, vm] { sweep(host, vm); }, host);
 }
 
 void Simulation::sweep(size_t host, const AddressKey& vm) {
@@ -226,7 +230,8 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
   const LocalVm asker = local_vm(registration);
-  if (!queries.empty() || node.followed() != followed) step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
+  if (!queries.empty() || node.followed() != followed)
+    step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
   schedule_sweep(host, vm);
 }
 
@@ -275,12 +280,15 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
   const size_t to_host = runs[owners_.at(to)].host;
   const auto time = arrival(runs[from_run].host, to_host);
   if (!time) return;
-  at(*time, [this, from_run, to, to_host, deliver = std::move(deliver)] {
-    const size_t owner = owners_.at(to);
-    if (!runs[owner].audible() || runs[owner].host != to_host) return;
-    overhear(from_run, owner);
-    deliver(owner);
-  }, to_host);
+  at(
+      *time,
+      [this, from_run, to, to_host, deliver = std::move(deliver)] {
+        const size_t owner = owners_.at(to);
+        if (!runs[owner].audible() || runs[owner].host != to_host) return;
+        overhear(from_run, owner);
+        deliver(owner);
+      },
+      to_host);
 }
 
 void Simulation::overhear(size_t from_run, size_t to_run, bool is_stray) {

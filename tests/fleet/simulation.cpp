@@ -274,9 +274,12 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
   for (const SocketQuery& query : effects.queries)
-    at(now + 1ms, [this, host, query] { take_query(host, query); }, host);
+    at(
+        now + 1ms, [this, host, query] { take_query(host, query); }, host);
   schedule_tick(host);
-  if (effects.wants_census) at(now + 1ms, [this, host] { take_census(host); }, host);
+  if (effects.wants_census)
+    at(
+        now + 1ms, [this, host] { take_census(host); }, host);
   // An agent that is reminded of a VM watches its process.
   for (const AddressRecord& record : effects.changes.records) {
     if (record.host != machine.host || record.fate != VmFate::kRunning) continue;

@@ -57,7 +57,8 @@ def test_a_crash_just_after_a_reload_gives_its_error_in_time():
             crashed = time.time()
             crowd.crash(0)
             partner.assert_failed(crashed)
-            assert crowd.status()["fleet"]["addresses"] >= HOSTS * 40
+            # Of nearly 40,000, it is a home of about 320, and the stand-ins tell it of 128 more.
+            assert 128 < crowd.status()["fleet"]["addresses"] < 1200
         finally:
             server.kill_group()
 

@@ -84,7 +84,7 @@ class Directory {
     Time silenced = kNever;               // it is dead, and its last packet had come by then
     bool is_spent = false;                // the same, whenever that was
     SocketQuery::State remains = SocketQuery::State::kRemainsUnknown;
-    bool delivers = false;  // by its host's last word: see check/delivery.hpp
+    bool delivers = false;        // by its host's last word: see check/delivery.hpp
     bool is_passed_on = false;    // this host sees to it that the address's homes have the record
     bool was_in_transit = false;  // until this record came
 

@@ -25,9 +25,16 @@ constexpr std::array<size_t, 2> kMostLookups{256, 8};
 
 }  // namespace
 
-void Node::follow(const AddressKey& key, Time now, bool is_for_a_sweep) {
+// Each VM's new addresses take turns, so that one with very many holds up no other's.
+void Node::follow(const AddressKey& key, Time now, uint64_t vm, bool is_for_a_sweep) {
   if (key.address.is_loopback()) return;
-  const auto [entry, is_new] = follows_.try_emplace(key);
+  Time turn = kNever;
+  if (!follows_.contains(key)) {
+    Time& last = last_turns_.try_emplace(vm, kNever).first->second;
+    if (last > now + kForgetting) return;  // a later census asks again
+    turn = last = std::max(last, now - kShortCut) + kBetweenLookups;
+  }
+  const auto [entry, is_new] = follows_.try_emplace(key, Follow{.turn = turn});
   entry->second.needed = std::max(entry->second.needed, now);
   entry->second.is_for_a_sweep |= is_for_a_sweep;
   if (is_new) index_by_place(key);
@@ -63,7 +70,7 @@ void Node::pursue(const AddressKey& key, Time now) {
     plan_lookup(key, state, kForever);
     state.lookups = 0;
   } else if (state.lookup_due == kForever) {
-    plan_lookup(key, state, now);
+    plan_lookup(key, state, std::max(now, state.turn));
   }
 }
 
@@ -124,8 +131,9 @@ void Node::make_lookups(Time now) {
       const Lookup& lookup = kLookups.at(std::min(state.lookups++, kLookups.size() - 1));
       std::vector<Endpoint> homes = homes_.of(key.address);
       std::erase(homes, self_.endpoint);
-      std::ranges::stable_partition(
-          homes, [&](const Endpoint& home) { return !membership_.is_mute(home) && !membership_.failing(home); });
+      std::ranges::stable_partition(homes, [&](const Endpoint& home) {
+        return !membership_.is_mute(home) && !membership_.failing(home);
+      });
       homes.resize(std::min(homes.size(), lookup.homes));
       for (const Endpoint& home : homes) request(home, key, 2 * lookup.wait);
       plan_lookup(key, state, now + lookup.wait);
@@ -142,6 +150,7 @@ void Node::request(const Endpoint& host, const AddressKey& key, Time lease) {
 
 void Node::renew_follows(Time now) {
   std::erase_if(followers_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(last_turns_, [&](const auto& entry) { return entry.second < now - kShortCut; });
   for (auto next = follows_.begin(); next != follows_.end();) {
     const AddressKey key = next->first;
     if (now - next->second.needed < kInterest) {

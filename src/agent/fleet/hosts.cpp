@@ -43,7 +43,8 @@ Node::OtherHost& Node::peer(const Endpoint& host) {
   if (found != peers_.end()) return found->second;
   membership_.admit(host);
   awaited_.insert(host);
-  if (peers_.size() + 1 == Homes::kCount) next_renewal_ = kNever;  // from now on addresses have to be asked for
+  if (peers_.size() + 1 == Homes::kCount)
+    next_renewal_ = kNever;  // from now on addresses have to be asked for
   return peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
 }
 
@@ -115,8 +116,9 @@ void Node::give_up_vms_of(const Endpoint& host, const AddressRecord& retirement,
   for (const AddressKey& key : vms) {
     const AddressRecord& last = *directory_.find(key);
     if (last.host.boot == retirement.host.boot || directory_.dossier(key)->awaits_restore(now)) continue;
-    directory_.merge(
-        {key, last.version + 1, last.incarnation, VmFate::kDead, retirement.since, retirement.host, kVanished}, now);
+    directory_.merge({key, last.version + 1, last.incarnation, VmFate::kDead, retirement.since,
+                      retirement.host, kVanished},
+                     now);
   }
 }
 

@@ -31,8 +31,12 @@ void Directory::Dossier::add_records(std::vector<AddressRecord>& records) const 
 }
 
 uint64_t Directory::Dossier::digest() const {
-  const std::array<uint64_t, 7> parts{record.version,     record.incarnation,        record.host.boot,
-                                      static_cast<uint64_t>(record.fate), departed ? 1U : 0U, missing_since ? 1U : 0U,
+  const std::array<uint64_t, 7> parts{record.version,
+                                      record.incarnation,
+                                      record.host.boot,
+                                      static_cast<uint64_t>(record.fate),
+                                      departed ? 1U : 0U,
+                                      missing_since ? 1U : 0U,
                                       death ? death->incarnation : 0};
   return hash_of({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }

@@ -36,7 +36,8 @@ void Membership::weigh_load(bool was_held_up, Time now) {
   if (was_held_up && members_.size() > kObservers) overload.note_sign();
   overload.begin_round(has_many_doubts_ || was_held_up);
   load_ = overload.is_on() ? Load::kOverloaded : unreached > kObservers ? Load::kMissesMany : Load::kLight;
-  const bool are_coming_back = (pressed > kObservers && now - reprieved_ < kPatience) || (has_many_doubts_ && overload.is_near());
+  const bool are_coming_back =
+      (pressed > kObservers && now - reprieved_ < kPatience) || (has_many_doubts_ && overload.is_near(now));
   link.set_overloaded(overload.is_on() || overload.is_on_for_witnesses(now) || are_coming_back);
 }
 

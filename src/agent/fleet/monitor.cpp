@@ -273,7 +273,7 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.
   const bool is_covered = !vm.is_host && strangers_.covers(peer);
   const size_t followed = node_.followed();
-  if (is_covered) node_.follow({kEveryTenant, peer.address}, steady_now(), true);
+  if (is_covered) node_.follow({kEveryTenant, peer.address}, steady_now(), vm.resident.incarnation, true);
   Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
   if (node_.followed() != followed) relay(name, {});  // so that its lookup leaves
   if (own.presumption == Presumption::kLost && own.rests_on_asking && steady_now() < vm.reconnected_by)

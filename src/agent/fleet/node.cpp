@@ -43,7 +43,9 @@ void Node::learn(const AddressRecord& record, Time now) {
   directory_.merge(record, now);
   if (!is_news) return;
   if (record.key.tenant == kHostsTenant) return learn_of_host(record, now);
-  if (membership_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
+  const bool is_change = known != nullptr || is_home_of_all() || now - record.since < kLongestQueue;
+  if (is_change && membership_.is_out_of_reach(record.host.endpoint))
+    indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   if (known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0)
     effects_.changes.suspect.insert(record.key);
@@ -149,7 +151,8 @@ void Node::tick(Time now) {
 // has old records to forget.
 Time Node::next_tick() const {
   const bool calm = last_tick_ >= seeking_until_ && awaited_.empty() && !has_missing_vm_ &&
-                    adrift_heard_.empty() && membership_.calm();
+                    adrift_heard_.empty() &&
+                    (lookups_[0].empty() || lookups_[0].begin()->first > last_tick_) && membership_.calm();
   const Time rest = !calm ? kTick : peers_.empty() ? kForgetting : kHeartbeat;
   return std::max(last_tick_due_ + rest, last_tick_ + kTick / 2);
 }
@@ -254,7 +257,7 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 
 void Node::forget_old(Time now) {
   directory_.drop_old(now - kMemory, kForgetting / kSync,
- [&](const Directory::Dossier& known) { return is_needed(known, now); });
+                      [&](const Directory::Dossier& known) { return is_needed(known, now); });
   for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {
     directory_.drop_host(host);
     OtherHost& state = peers_.at(host);

@@ -51,7 +51,7 @@ class Node {
     std::vector<Endpoint> echoes;  // report each reply with `echoed`
     Directory::Changes changes;
     bool suspect_all = false;                   // any socket may have lost its peer
-    bool wants_census = false;  // report the peers of new connections, with `follow`
+    bool wants_census = false;                  // report the peers of new connections, with `follow`
     std::optional<Time> overhear_until;         // report who sends to this host and its VMs, with `overheard`
     std::optional<Time> overhear_strays_until;  // the same, of the VMs that get packets for no connection
     std::vector<SocketQuery> queries;           // each for the VM here that it is addressed to
@@ -83,9 +83,9 @@ class Node {
   // A VM has come here. Returns the moment from which a host's silence counts against its connections, which
   // may have been working until now.
   Time welcome(const Resident& vm, Arrival arrival, Time now);
-  // A VM here has a connection to that address. Say so again within kInterest, for as long as it has. A sweep
-  // is made again once the address's record has come.
-  void follow(const AddressKey& key, Time now, bool is_for_a_sweep = false);
+  // The VM with that incarnation has a connection to that address. Say so again within kInterest, for as long
+  // as it has. A sweep is made again once the address's record has come.
+  void follow(const AddressKey& key, Time now, uint64_t vm, bool is_for_a_sweep = false);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
@@ -185,6 +185,7 @@ class Node {
     Time needed = kNever;  // last
     Endpoint source{};
     Time renewed = kNever;  // there
+    Time turn = kNever;     // of its first lookup, among those of the VM that has asked for it
     Time lookup_due = kForever;
     size_t lookups = 0;  // that have been made
     bool is_for_a_sweep = false;
@@ -296,13 +297,14 @@ class Node {
   Homes homes_{self_.endpoint};
   Outbox outbox_;
   std::map<AddressKey, Follow> follows_;
-  std::map<std::pair<AddressKey, Endpoint>, Time> followers_;  // with the ends of their leases
-  std::set<std::pair<uint64_t, AddressKey>> by_place_;         // what is followed or passed on
+  std::map<std::pair<AddressKey, Endpoint>, Time> followers_;     // with the ends of their leases
+  std::set<std::pair<uint64_t, AddressKey>> by_place_;            // what is followed or passed on
   std::array<std::set<std::pair<Time, AddressKey>>, 2> lookups_;  // of addresses with no record, and with one
   std::array<size_t, 2> lookups_made_{};                          // since the last tick
+  std::map<uint64_t, Time> last_turns_;                           // by VM
   std::set<Endpoint> takers_of_all_;                              // see follows_addresses
-  std::set<Endpoint> behind_;  // peers that have got an item since they were last caught up
-  bool has_public_news_ = false;  // the same for all
+  std::set<Endpoint> behind_;           // peers that have got an item since they were last caught up
+  bool has_public_news_ = false;        // the same for all
   std::set<Endpoint> awaited_;          // peers that have been sent something and not answered
   std::map<Endpoint, Endpoint> unmet_;  // hosts that only a roster has named, each with its sender
   std::map<Endpoint, Time> greeted_;    // those of them that have lately been hailed, and have not answered

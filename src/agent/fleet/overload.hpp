@@ -24,6 +24,7 @@ class Overload {
   void note_witness(bool is_overloaded, Time now) {
     (witnesses_ <<= 1).set(0, is_overloaded);
     if (witnesses_.count() >= witnesses_.size() / 2) witnesses_overloaded_ = now;
+    if (is_overloaded && witnesses_.count() > 1) some_overloaded_ = now;
   }
 
   // With many doubts left, one sign is as good as many.
@@ -35,8 +36,8 @@ class Overload {
   }
 
   [[nodiscard]] bool is_on() const { return is_on_; }
-  // Doubts have lately turned out wrong.
-  [[nodiscard]] bool is_near() const { return level_ > 0; }
+  // Doubts have lately turned out wrong, or the first witnesses are overloaded.
+  [[nodiscard]] bool is_near(Time now) const { return level_ > 0 || now - some_overloaded_ < kPressingAt; }
   // Their word that they have not heard a host then means little.
   [[nodiscard]] bool is_on_for_witnesses(Time now) const { return now - witnesses_overloaded_ < kPressingAt; }
   // How many hosts may be asked again in this round. It grows only while their answers are prompt.
@@ -54,6 +55,7 @@ class Overload {
   bool is_on_ = false;
   std::bitset<16> witnesses_;  // whether each of the last reports came from an overloaded host
   Time witnesses_overloaded_ = kNever;
+  Time some_overloaded_ = kNever;
 };
 
 }  // namespace nearwire::fleet

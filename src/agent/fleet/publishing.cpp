@@ -5,7 +5,8 @@
 //   its followers              every change, whoever has made it
 //   its last owner's host      by the homes, of the next owner. So it can tell its own followers
 //   a host with a new agent    what its homes and followers know of its VMs
-//   every host                 what this host has to pass on about a host, or about a VM that may land anywhere
+//   every host                 what this host has to pass on about a host, or about a VM that may land
+//   anywhere
 #include <algorithm>
 
 #include "agent/fleet/node.hpp"
@@ -135,10 +136,12 @@ bool Node::is_needed(const Directory::Dossier& known, Time now) {
   if (record.key.tenant == kHostsTenant) return true;
   if (!is_public(known, now)) outbox_.make_private(record.key);
   // This host may have missed the end of a migration, and must know who has the addresses that it has lost.
-  if (record.host != self_ && (known.departed || known.names(self_.endpoint.address))) follow(record.key, now);
-  return is_home_of_all() || now - known.learned < kForgetting || record.host.boot == self_.boot ||
-         record.anchor == kVanished || takers_of_all_.contains(record.host.endpoint) ||
-         is_home(record.key.address) || following(record) != nullptr;
+  if (record.host != self_ && (known.departed || known.names(self_.endpoint.address)))
+    follow(record.key, now, 0);
+  return is_home_of_all() || now - std::max(known.learned, known.heard) < kForgetting ||
+         record.host.boot == self_.boot || record.anchor == kVanished ||
+         takers_of_all_.contains(record.host.endpoint) || is_home(record.key.address) ||
+         following(record) != nullptr;
 }
 
 }  // namespace nearwire::fleet

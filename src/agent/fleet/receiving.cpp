@@ -110,7 +110,8 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
   if (acknowledged < std::exchange(peer.acknowledged, acknowledged)) start_over_with(message.from, now);
   outbox_.acknowledge(message.from, acknowledged);
-  if (peer.as_home == Homes::State::kAway && !peer.silent) set_home(message.from, Homes::State::kWorking, now);
+  if (peer.as_home == Homes::State::kAway && !peer.silent)
+    set_home(message.from, Homes::State::kWorking, now);
   if (is_answer) peer.answer_due = false;
   if (is_answer) peer.heeds_pauses = message.through != 0;
   if (progress) awaited_.erase(message.from);
@@ -151,8 +152,8 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
       break;
     case kUpdate:
       // The records that it has asked for are about to leave, and acknowledge it too.
-      if (take_update(incoming, peer, now) && !incoming.through && !peer.silent && !awaited_.contains(message.from) &&
-          behind_.contains(message.from))
+      if (take_update(incoming, peer, now) && !incoming.through && !peer.silent &&
+          !awaited_.contains(message.from) && behind_.contains(message.from))
         return;
       break;
     case kHail:

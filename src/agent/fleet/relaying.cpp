@@ -27,7 +27,7 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
     if (query.state == State::kConnected) {
-      follow({query.tenant, query.flow.remote.address}, now);
+      if (vm != nullptr) follow({query.tenant, query.flow.remote.address}, now, vm->resident.incarnation);
       continue;
     }
     if (query.is_about_remains()) {

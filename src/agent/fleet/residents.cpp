@@ -66,7 +66,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Ti
   const Time left_by = departure_of(vm, node_.directory());
   if (vm.forward) {
     sweeper_.add(vm.name, {tenant, resident.keys, vm.forward});
-    if (arrival == Arrival::kRestored) vm.forward({.are_all_suspect = true});  // so that its peers are followed
+    if (arrival == Arrival::kRestored)
+      vm.forward({.are_all_suspect = true});  // so that its peers are followed
   } else {
     sweeper_.add(vm.name, tenant, vm.netns, resident.keys);
     overhearer_.add(vm.name, vm.netns);

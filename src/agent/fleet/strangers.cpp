@@ -122,13 +122,15 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
   return worst;
 }
 
-std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, bool has_departed, Time now) {
+std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, bool has_departed,
+                                              Time now) {
   std::vector<SocketQuery> all;
   std::map<Address, std::set<Endpoint>> hosts_by_peer;
   for (const SocketQuery& query : queries) {
     if (query.state == SocketQuery::State::kConnected && query.tenant == own_tenant_) {
       const AddressKey peer{own_tenant_, query.flow.remote.address};
-      if (covers(peer) || (may_have_succeeded(peer, now) && now > node_.directory().find(peer)->since + kShortCut))
+      if (covers(peer) ||
+          (may_have_succeeded(peer, now) && now > node_.directory().find(peer)->since + kShortCut))
         all.emplace_back(query).tenant = kEveryTenant;
       continue;
     }

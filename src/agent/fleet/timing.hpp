@@ -45,6 +45,7 @@ inline constexpr Patience kPatient{1min + kPatience, 2min + kPatience};
 // Following addresses.
 inline constexpr Time kCensus = 2 * kHeartbeat;  // between two looks for the peers of new connections
 inline constexpr Time kForgetting = 1min;        // in which all records are searched for the needless ones
+inline constexpr Time kBetweenLookups = 4ms;     // of one VM's new peers, beyond a second's worth
 inline constexpr Time kInterest = 3min;          // in an address, after a census has last found it
 inline constexpr Time kLease = 30min;            // of a request to follow one, at the longest
 inline constexpr Time kPublicNews = 10min;       // the end of a migration is told to every host for so long

@@ -39,7 +39,8 @@ void CheckLink::pass_on(serial::Relay message) {
     }
     // The fleet reads the time of these two, and only returns that of the others.
     const bool is_timed = query.state == kPinged || query.state == kAskedOfRemains;
-    if (!is_timed && query.state != kAsked && query.state != kAskedOfDead && query.state != kConnected) continue;
+    if (!is_timed && query.state != kAsked && query.state != kAskedOfDead && query.state != kConnected)
+      continue;
     if (is_timed) query.asked = std::min(clock.to_host(query.asked), steady_now());
     query.tenant = tenant_;
     allowed.push_back(query);
