@@ -46,7 +46,7 @@ constexpr std::array kOfFleet{
     Metric{"known_hosts", "fleet_known_hosts", "Hosts in the fleet, this one included."},
     Metric{"reachable_hosts", "fleet_reachable_hosts", "Hosts that answer, this one included."},
     Metric{"mute_hosts", "fleet_mute_hosts", "Hosts whose kernel answers and whose agent does not."},
-    Metric{"addresses", "fleet_addresses", "Addresses of VMs on record, over the whole fleet."},
+    Metric{"addresses", "fleet_addresses", "Addresses of VMs of which this host has records."},
     Metric{"datagrams_sent", "fleet_datagrams_sent_total", "Datagrams sent to other agents."},
     Metric{"datagrams_received", "fleet_datagrams_received_total", "Datagrams received from other agents."},
     Metric{"datagrams_rejected", "fleet_datagrams_rejected_total",

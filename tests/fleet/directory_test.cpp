@@ -76,7 +76,7 @@ TEST(Memory, ANewAgentSendsNoKeepaliveForAnOldChangeOfOwner) {
 TEST(Memory, OldDeathsAreForgottenAndNothingElse) {
   Simulation fleet(3, 2, kSeed);
   fleet.crash_vm(1, 1);
-  fleet.run(Node::kMemory - 1min);
+  fleet.run(kMemory - 1min);
   EXPECT_EQ(fleet.machines[0].agent->directory().size(), 6);
   fleet.run(3min);
   for (auto& machine : fleet.machines) EXPECT_EQ(machine.agent->directory().size(), 5);

@@ -184,7 +184,7 @@ TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
   fleet.start_vm(last, last);
   fleet.run(20s);
   fleet.resume_agent(0);
-  fleet.run(Node::kSettling);
+  fleet.run(kSettling);
   for (int look = 0; look < 2; ++look) {
     const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
     EXPECT_GT(ruling.reset_before, crashed);
@@ -371,7 +371,7 @@ TEST(SmallFleet, ForgetsTheDeadAndTakesAForgottenHostBack) {
   Simulation fleet(5, 1, test_seed());
   fleet.crash_vm(0, 0);
   fleet.machines[4].side = 1;
-  fleet.run(Node::kMemory + 2min);
+  fleet.run(kMemory + 2min);
   EXPECT_EQ(fleet.machines[1].agent->known_hosts(), 3);
   EXPECT_EQ(fleet.machines[1].agent->directory().size(), 3);
   fleet.machines[4].side = 0;

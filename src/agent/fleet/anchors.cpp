@@ -14,9 +14,6 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kFieldsBeforeStart = 19;  // in /proc/PID/stat, after the name
-constexpr Time kPulse = 250ms;
-constexpr Time kStandstill = 2 * kPulse;
-constexpr Time kBacklog = 50ms;  // after a standstill, all that was waiting is reported within this
 
 bool means_gone(int error) {
   return error == ESRCH || error == ENOENT;
@@ -78,7 +75,7 @@ void Anchors::await_end(const Anchor& anchor) {
                                      return await_end(anchor);
                                    const Time now = steady_now();
                                    if (now - last_pulse_ >= kStandstill) return ended_(anchor, last_pulse_);
-                                   ended_(anchor, now - resumed_ > kBacklog ? kForever : halted_);
+                                   ended_(anchor, now - resumed_ > kAfterStandstill ? kForever : halted_);
                                  });
 }
 

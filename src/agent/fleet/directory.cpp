@@ -9,9 +9,6 @@ constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is
 // Two hosts can both have a VM, if the one that it left was never told. They overrule each other this often,
 // which leaves the last word with the later one.
 constexpr int kMostDefences = 4;
-constexpr Time kClearlyOlder = 20ms;     // more than the error of an age that has come from another host
-constexpr Time kLatestNews = 5s;         // of those that come before a verdict, with the time for their news
-constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other VM is younger
 
 // A record of an earlier boot can outrank those of the next for a moment, until they are defended. So it
 // takes the ages to tell which boot has ended.

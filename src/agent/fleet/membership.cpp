@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kSilentProbeTicks = 5;
 constexpr size_t kSilentProbedTogether = 3;
 
-constexpr Time kShortRestart = kPatience / 2;  // a longer gap between two agents' probes is not silence
-
 }  // namespace
 
 Membership::Membership(const Endpoint& self) : self_(self), digest_(place_of(self)), rotation_(digest_) {}

@@ -172,11 +172,6 @@ class Membership {
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 
  private:
-  // What is assumed of a host about which nothing is known. The rest of kPatience outlasts a short cut, even
-  // when the rounds fall half a tick early.
-  static constexpr Time kHeadStart = kPatience - kShortCut - kTick - kTick / 2;
-  static constexpr Time kStaleVerdict =
-      kErrorDue + kShortCut;             // a silence that began so long ago says nothing of now
   static constexpr uint64_t kTurns = 4;  // each of many doubts is pursued in one of so many rounds
 
   enum class State { kAsked, kSuspect, kPressed, kSilent };

@@ -17,7 +17,6 @@ namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
 constexpr int kNiceness = -20;
-constexpr Time kLongestSilencing = 1500ms;  // the supervisor gives a silent worker 2.2 s
 
 uint64_t random_number() {
   uint64_t number = 0;

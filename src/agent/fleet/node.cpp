@@ -5,16 +5,6 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kCatchingUp = 500ms;         // after a partition, until the records are up to date
-constexpr Time kSync = 1s;                  // between two comparisons of rosters
-constexpr Time kJoining = 2s;               // a new agent syncs at each tick for so long, in case of loss
-constexpr Time kLongestChallenging = 3min;  // a new agent looks into the changes of owner that are younger
-constexpr Time kGapMemory = 30s;            // after missed news, a new address may have had an earlier owner
-constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing that follows each sign of life
-// Between two looks at the connections to a silent host.
-constexpr Time kLeastRevisit = 1s;
-constexpr Time kMostRevisit = 1min;
-
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
   next = now + period - kTick / 2;

@@ -33,14 +33,6 @@ struct LocalVm {
 
 class Node {
  public:
-  // Deaths are remembered for this long, and a silent host for this long after its connections were reset.
-  static constexpr Time kMemory = 1h;
-  // A death is applied only this long after the news, in which the VM's last packets arrive.
-  static constexpr Time kSettling = 100ms;
-  // A hypervisor's process at the source ends as the VM arrives elsewhere. If no host has announced the VM
-  // after this long, its old host gives it up for dead.
-  static constexpr Time kDepartureGrace = 500ms;
-
   struct Datagram {
     Endpoint to;
     std::string bytes;

@@ -53,7 +53,7 @@ class PeerLink {
     const std::optional<Time> clock = clock_in(message.counter);
     if (!clock) return std::nullopt;
     if (std::exchange(sampled_, now) < paused_until_) offsets_ = {};
-    if (++offsets_.samples > kLeastSamples && now - offsets_.began > kWindow)
+    if (++offsets_.samples > kLeastSamples && now - offsets_.began > kClockWindow)
       offsets_ = {.earlier = offsets_.least, .began = now};
     offsets_.least = std::clamp(offsets_.least, asked - *clock, now - *clock);
     offsets_.earlier = std::max(offsets_.earlier, asked - *clock);
@@ -77,8 +77,6 @@ class PeerLink {
   }
 
  private:
-  // Clocks drift apart, so only the last two windows of samples count.
-  static constexpr Time kWindow = 30s;
   static constexpr int kLeastSamples = 16;
 
   struct ClockOffsets {

@@ -4,11 +4,6 @@
 #include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
-namespace {
-
-constexpr Time kFreshNews = 1s;
-
-}  // namespace
 
 // A host that is heard only through its VMs may be dead, and those VMs may have left it unbeknown to this
 // agent.

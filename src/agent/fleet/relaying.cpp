@@ -10,9 +10,6 @@ namespace {
 
 using State = SocketQuery::State;
 
-// After so long, the last packets of a dead VM may be mixed with the first of a next owner.
-constexpr Time kPromptSilencing = 250ms;
-
 }  // namespace
 
 // A VM that has left is no longer its host's to speak for.

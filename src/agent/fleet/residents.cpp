@@ -11,9 +11,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// How long a host answers for a VM that has left it, if no other announces the arrival.
-constexpr Time kUnclaimed = 60s;
-
 std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
   std::vector<AddressKey> keys;
   keys.reserve(vm.addresses.size());

@@ -6,28 +6,6 @@
 #include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
-namespace {
-
-constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
-// So soon after a death, what comes from the address may be from the dead VM's kernel: a container's answers
-// until its link is removed.
-constexpr Time kLastWords = 500ms;
-// A `connect` that began so soon after a death is the dead VM's, unless a next owner is announced.
-constexpr Time kLastCalls = 50ms;
-// A next owner's announcement may be lost, and is awaited until this long after the death. If the news of the
-// death was late too, the wait lasts for kRepeats after it, as far as the promise of 2 s allows.
-constexpr Time kAwaitingOwner = 1000ms;
-constexpr Time kAwaitingOwnerAtMost = 1600ms;
-constexpr Time kRepeats = 500ms;
-constexpr Time kLeastAsking = 200ms;
-// A review has to last until the next sweep of a VM with very many sockets. Once one VM's have been reset,
-// those of the others soon follow.
-constexpr Time kReview = 2s;
-constexpr Time kReviewAfterReset = 400ms;
-constexpr Time kOwnReport = 10s;          // by then a rebooted host has reported each VM that it had
-constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
-
-}  // namespace
 
 Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   const Directory::Dossier* known = directory_.dossier(peer);

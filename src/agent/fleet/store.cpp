@@ -19,14 +19,13 @@ constexpr const char* kLog = "fleet.log";
 constexpr const char* kNextLog = "fleet.log.new";
 constexpr const char* kDoubts = "fleet.doubts";
 constexpr const char* kHost = "fleet.host";
-constexpr const char* kPulse = "fleet.pulse";
+constexpr const char* kLastPulse = "fleet.pulse";
 constexpr const char* kUnplugged = "fleet.unplugged";
 constexpr std::array kOlderRecords{"fleet.records", "fleet.recent"};
 constexpr const char* kOlderDepartures = "fleet.departures";  // where a missing VM is given as dead
 
 constexpr size_t kSlice = 1024;  // dossiers
 constexpr size_t kSlack = 64 << 10;
-constexpr Time kBetweenLooks = 1s;  // at whether to rewrite
 constexpr std::string_view kProbed = "last probed";
 constexpr Time kOrigin{};  // of the steady clock, which lasts as long as the boot
 
@@ -93,7 +92,7 @@ Store::Contents Store::load() const {
 void Store::save(const std::vector<AddressRecord>& changed, const Directory& directory, Time now) try {
   if (next_look_ == kNever) open_log();
   if (state_ != State::kRewriting && now >= next_look_) {
-    next_look_ = now + kBetweenLooks;
+    next_look_ = now + kBetweenLooksAtLog;
     if (needs_rewriting(directory)) begin_rewriting();
   }
   const std::string bytes = encode_records(changed, kOrigin);
@@ -104,7 +103,7 @@ void Store::save(const std::vector<AddressRecord>& changed, const Directory& dir
 } catch (const std::exception& error) {
   if (!std::exchange(has_warned_, true)) log::warning("fleet_not_stored", {{"error", error.what()}});
   state_ = State::kFailed;
-  next_look_ = now + kBetweenLooks;
+  next_look_ = now + kBetweenLooksAtLog;
   log_.reset();
   next_log_.reset();
   unlink((folder_ / kNextLog).c_str());
@@ -181,12 +180,12 @@ std::set<uint64_t> Store::last_unplugged() const {
 }
 
 void Store::save_pulse(Time now) const {
-  write(kPulse, std::to_string(now.count()));
+  write(kLastPulse, std::to_string(now.count()));
 }
 
 Time Store::last_pulse() const {
   Time::rep pulse = 0;
-  return std::istringstream(read(kPulse)) >> pulse ? Time(pulse) : kNever;
+  return std::istringstream(read(kLastPulse)) >> pulse ? Time(pulse) : kNever;
 }
 
 std::string Store::read(const char* name) const {

@@ -7,9 +7,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// A doubt lasts for an hour, but a peer that has answered for this long is somebody else.
-constexpr Time kLongestDoubt = 10s;
-
 // The last at that address, if a host saw it. One with no version was presumed, or came after the news of a
 // next owner.
 const AddressRecord* witnessed_death(const Directory::Dossier& vm) {

@@ -11,8 +11,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// A firewall can forget a connection and translate it anew, which moves no count.
-constexpr Time kLongestTrust = 1min;
 // What overhearing costs the VM for each segment that it gets, and the agent for each census.
 constexpr std::chrono::nanoseconds kSegmentCost = 500ns;
 constexpr std::chrono::nanoseconds kListeningCost = 100us;

@@ -50,9 +50,6 @@ sockets::Flow beyond(const sockets::Redirections& by_vm, const sockets::Redirect
 // One thread at a time may call.
 class Census {
  public:
-  // Call `rest` if no census has been needed for so long.
-  static constexpr Time kLongestListening = 10s;
-
   struct Result {
     std::set<Address> peers{};   // behind any translation
     bool is_whole = false;       // or else they add to the last result's

@@ -6,9 +6,6 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr size_t kMostKept = 1 << 17;
-// A question does not say which death it is about, so a no holds only while all the recent listings are
-// whole.
-constexpr Time kRecent = 10s;
 
 }  // namespace
 
@@ -53,7 +50,7 @@ std::optional<SocketQuery> DeadConnections::had(SocketQuery partner, Time now) {
   if (expected_ != 0) return std::nullopt;
   // A next owner may have a connection with the same ends.
   const bool is_ruled_out = !known_.contains(hash_of_ends(partner.flow.reversed())) &&
-                            now - last_whole_ < kRecent && now - last_partial_ >= kRecent;
+                            now - last_whole_ < kRecentDeath && now - last_partial_ >= kRecentDeath;
   partner.state = is_ruled_out ? kWasNotDeads : kMayBeDeads;
   return partner;
 }

@@ -19,10 +19,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// Between two looks at the sockets that still have unread bytes.
-constexpr Time kShortestRest = 20ms;
-constexpr Time kLongestRest = 320ms;
-
 // Gives `use` each of the sockets in turn, so that any number takes one descriptor.
 void each_socket(int netns, const std::set<uint32_t>& inodes, const std::function<void(uint32_t, int)>& use) {
   struct stat file {};
@@ -71,7 +67,7 @@ bool try_to_end(int socket) {
 void disconnect_all(int netns, std::set<uint32_t> inodes) {
   for (const sockets::TcpSocket& subflow : base::in_netns(netns, [] { return sockets::Diag().list(); }))
     inodes.erase(subflow.inode);
-  for (Time rest = kShortestRest; !inodes.empty(); rest = std::min(2 * rest, kLongestRest)) {
+  for (Time rest = kLeastSubflowRest; !inodes.empty(); rest = std::min(2 * rest, kMostSubflowRest)) {
     each_socket(netns, std::exchange(inodes, {}), [&](uint32_t inode, int socket) {
       if (!try_to_end(socket)) inodes.insert(inode);
     });

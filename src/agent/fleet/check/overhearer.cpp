@@ -19,7 +19,6 @@ namespace {
 using sockets::Tap;
 
 constexpr int kNiceness = -15;  // a verdict does not wait for this thread
-constexpr Time kBetweenReadings = 50ms;
 
 // A local VM can send what it likes into the host's other interfaces, under any name.
 unsigned interface_with(const Address& address) {

@@ -6,14 +6,9 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kGrain = 10ms;    // sweeps that fall due within it are merged
-constexpr Time kLately = 150ms;  // a peer that was heard within this is not asked
 // Where a listing takes long, the looks for answers come less often.
 constexpr int kRestPerWork = 8;
-constexpr Time kLongestAnswerDelay = 400ms;
-constexpr Time kStaleQuestion = 1s;
-constexpr int kLeastQuestions = 3;      // on a connection whose peer's address answers
-constexpr Time kWatchingFinished = 1s;  // between two looks at whether such a socket has been written to
+constexpr int kLeastQuestions = 3;  // on a connection whose peer's address answers
 // Each sweep shares these among the peers that it asks. Any VM's answer speaks for its whole host, so many
 // peers need no more than one of each.
 constexpr size_t kQuestionsASweep = 16;
@@ -24,11 +19,8 @@ constexpr size_t kPleasForOne = 2;
 // Challenges go on until the socket hears its peer or is reset. The first few come at the socket's own pace.
 constexpr int kEagerChallenges = 20;
 constexpr int kLazyChallenges = 80;
-constexpr Time kLazyChallengeDelay = 2s;
-constexpr Time kLastChallengeDelay = 1min;
 // A review asks about all of a VM's sockets at once, and repeats none before all could have been answered.
 constexpr std::chrono::microseconds kToAnswerQuery{50};
-constexpr Time kPromptNote = 100ms;  // after a death, too soon for a next owner to have connections
 
 // A finished socket comes last, since its peer may have rightly forgotten it, and would answer with a reset.
 bool heard_earlier(const ListedSocket* one, const ListedSocket* other) {

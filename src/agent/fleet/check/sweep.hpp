@@ -24,9 +24,6 @@
 
 namespace nearwire::fleet {
 
-// Resets are lost until the network has learnt where a VM is.
-inline constexpr Time kQueryAfterArrival = 500ms;
-
 // One TCP socket, as a listing found it.
 struct ListedSocket {
   sockets::Flow flow;

@@ -18,15 +18,12 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMostWaitingQueries = 1
-                                       << 18;  // a review's, and the replies to its own, on the densest host
-// After a round of censuses comes a rest so many times as long as its work. The longest leaves the time to
-// ask a connection that the next round finds.
+// A review's, and the replies to its own, on the densest host.
+constexpr size_t kMostWaitingQueries = 1 << 18;
+// After a round of censuses comes a rest so many times as long as its work.
 constexpr int kRestPerCensus = 100;
-constexpr Time kLongestCensusRest = kErrorDue - kAskingThroughACut - 2 * kHeartbeat;
 // The same between two VMs' reviews, which are in no hurry.
 constexpr int kRestPerReview = 4;
-constexpr Time kLeastReviewRest = 10ms;
 
 struct Member {
   enum class State { kResting, kStepping, kBehind };
@@ -182,7 +179,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     const Time now = round_began_ = steady_now();
     const auto news = std::make_shared<const std::map<AddressKey, Time>>(recent_);
     has_fresh_news_ = false;
-    rest_from_ = now + Census::kLongestListening;
+    rest_from_ = now + kLongestListening;
     std::vector<Vm> counted;
     bool is_whole = true;
     for (const auto& [name, vm] : vms) {

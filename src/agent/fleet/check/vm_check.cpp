@@ -14,10 +14,6 @@ namespace {
 
 using State = SocketQuery::State;
 
-constexpr Time kLongestRetryDelay = 10s;  // after sweeps that failed
-// Questions that took this long to send are given as long for their answers.
-constexpr Time kSlowSending = kTick / 2;
-
 bool is_same_file(int one, int other) {
   std::array<struct stat, 2> files{};
   base::check(fstat(one, &files.at(0)) | fstat(other, &files.at(1)), "cannot compare two namespaces");

@@ -15,10 +15,6 @@
 
 namespace nearwire::fleet {
 
-// It outlasts a delayed acknowledgement and a repeat of the FIN. And a partner that dials again at once must
-// do so clearly after the fleet's date of the death, or that call would count as the dead VM's.
-inline constexpr Time kUnheard = kHeartbeat + kTick / 2;
-
 // The addresses of this host's VMs. Those get no packet, since on rings only the crash mark tells a crash
 // from a program's end. Each comes with the namespace in which to abort its sockets, or with none if sweeps
 // will.
