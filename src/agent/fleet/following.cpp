@@ -61,7 +61,10 @@ void Node::pursue(const AddressKey& key, Time now) {
   const std::optional<Endpoint> source = known != nullptr             ? known->host.endpoint
                                          : key.tenant == kEveryTenant ? other_port_of({key.address, 0})
                                                                       : std::nullopt;
-  if (source && peers_.contains(*source) && (source != state.source || now - state.renewed >= kLease / 2)) {
+  if (known != nullptr && known->is_seen_death()) {
+    state.source = {};  // its host ends the lease
+  } else if (source && peers_.contains(*source) &&
+             (source != state.source || now - state.renewed >= kLease / 2)) {
     state.source = *source;
     state.renewed = now;
     request(*source, key, kLease);

@@ -76,7 +76,11 @@ void Node::tell(const Endpoint& host, const Directory::Dossier& known) {
 void Node::tell_followers(const AddressKey& followed, const Directory::Dossier& known, Time now) {
   for (auto next = followers_.lower_bound({followed, {}});
        next != followers_.end() && next->first.first == followed; ++next) {
-    if (now < next->second) tell(next->first.second, known);
+    if (now >= next->second) continue;
+    tell(next->first.second, known);
+    // A follower that still has connections by then asks the homes.
+    if (followed == known.record.key && known.record.is_seen_death() && known.record.host == self_)
+      next->second = std::min(next->second, now + kErrorDue);
   }
 }
 
