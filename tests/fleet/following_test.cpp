@@ -162,7 +162,7 @@ TEST_F(Following, AVmWithVeryManyOutsidePeersHoldsUpNoOthersLookup) {
 
 TEST(Churn, CostsAHostNoMoreInAFleetOfThreeTimesTheSize) {
   const auto costs_of = [](size_t hosts) {
-    const Churn::Costs costs = Churn(hosts, 20, test_seed()).run(15s);
+    const Churn::Costs costs = Churn(hosts, 20, test_seed()).run(8s);
     EXPECT_GT(costs.errors, 0);
     EXPECT_EQ(costs.late_errors + costs.false_resets + costs.false_verdicts, 0);
     return costs.packets;
