@@ -45,6 +45,7 @@ class Crowd {
     for (size_t host = 0; host < hosts; ++host)
       nodes_.emplace_back(HostBoot{{address(kFirstHost + host), agent.port}, host + 1}, secret,
                           std::vector{agent}, host);
+    for (size_t host = 0; host < hosts; ++host) behind_.insert(host);
     Homes homes(agent);
     for (size_t host = 0; host < hosts; ++host)
       homes.set({address(kFirstHost + host), agent.port}, Homes::State::kWorking);

@@ -62,6 +62,7 @@ def main(hosts, vms, rate):
         try:
             cost("Joining", crowd, crowd.await_agent)
             time.sleep(5)
+            assert crowd.status()["fleet"]["reachable_hosts"] == hosts
             cost("Idle", crowd, lambda: time.sleep(5))
             cost("Churn", crowd, churn)
             busy = pool.submit(churn)
