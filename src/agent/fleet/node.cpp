@@ -129,10 +129,11 @@ void Node::tick(Time now) {
   meet(now);
   started_ = std::min(started_, now);
   if (!is_overloaded()) {
-    if (due(next_sync_, now - started_ < kJoining ? kTick : kSync, now) && unmet_.empty()) sync_with_any(now);
+    if (due(next_sync_, now - started_ < kJoining ? kTick : kBetweenSyncs, now) && unmet_.empty())
+      sync_with_any(now);
     call_roll(due(next_roll_call_, kHeartbeat, now), now);
   }
-  if (due(next_forgetting_, kSync, now)) forget_old(now);
+  if (due(next_forgetting_, kBetweenSyncs, now)) forget_old(now);
   if (due(next_renewal_, kForgetting, now)) renew_follows(now);
   effects_.wants_census |= !is_home_of_all() && due(next_census_, kCensus, now);
 }
@@ -246,7 +247,7 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 }
 
 void Node::forget_old(Time now) {
-  directory_.drop_old(now - kMemory, kForgetting / kSync,
+  directory_.drop_old(now - kMemory, kForgetting / kBetweenSyncs,
                       [&](const Directory::Dossier& known) { return is_needed(known, now); });
   for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {
     directory_.drop_host(host);

@@ -78,7 +78,7 @@ inline constexpr Time kSettling = 100ms;
 // after this long, its old host gives it up for dead.
 inline constexpr Time kDepartureGrace = 500ms;
 inline constexpr Time kCatchingUp = 500ms;  // after a partition, until the records are up to date
-inline constexpr Time kSync = 1s;           // between two comparisons of rosters
+inline constexpr Time kBetweenSyncs = 1s;   // between two comparisons of rosters
 inline constexpr Time kJoining = 2s;        // a new agent syncs at each tick for so long, in case of loss
 // A new agent looks into the changes of owner that are younger.
 inline constexpr Time kLongestChallenging = 3min;
