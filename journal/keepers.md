@@ -76,10 +76,11 @@ None had a false reset, a late error or more verdicts than were due. The larger 
 
 | Test | Result |
 |---|---|
-| `fleet_test` with seed 1, but for `HeldLocks` | All 213 |
+| `fleet_test` with seed 1, but for `HeldLocks` | All 214 |
 | 102 bug scripts with several hosts, of under 40 s each | All |
 | The same with one home for each address, so that real agents follow and look up | 99, on an earlier commit. Three wait until both hosts have the same records, which they then never do. The first eight or so ran with eight homes by mistake |
-| `fleet_upgrade`, now with 12 hosts, `fleet_large`, `fleet_networks` and `fleet_operations` | Pass, each once and before the last changes |
+| `fleet_upgrade`, now with 12 hosts, `fleet_large`, `fleet_networks` and `fleet_operations` | Pass. `fleet_networks` ran only on an earlier commit |
+| `fleet_schedules 64 100 1` | None breaks a promise |
 | `fleet_schedules --lives 24 1200 1000` | **7 schedules break a promise, against 4 before.** Seed 1705 has the only false resets, and had them before. Seeds 1103, 1179, 1181 and 1354 have new late errors, of up to 3.3 s. Their causes are not known |
 
 Not run: `fleet_crashes`, `chaos`, the other scripts, anything under QEMU, the sanitizers, clang-tidy, and many real agents.
@@ -110,7 +111,7 @@ These tests were changed, and somebody else must check them.
 
 ## What remains
 
-1. Trace the four late schedules, and play more at 64 hosts. Close the last four losses above, and have a tester check the whole with more than eight real hosts.
+1. Trace the four late schedules, and play more at 8 and 64 hosts. Close the last four losses above, and have a tester check the whole with more than eight real hosts.
 2. Simulate 5,000 hosts on a quiet machine. The set-up sweeps every new record, since it comes within `kGapMemory` of the boot. Waiting that out should shorten it.
 3. Learn a VM's peers at the handshake, in place of the census. That should bring the cores under the goal.
 4. Stop greeting every host. That is why a restart of all still costs each host 12,000 packets at 1,000, and we have no reason to think that 1,000 real agents now form in 10 s.
