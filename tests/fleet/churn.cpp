@@ -12,8 +12,9 @@ constexpr Time kLeastVacancy = 3s;
 
 }  // namespace
 
-Churn::Churn(size_t hosts, size_t vms_per_host, uint64_t seed)
-    : fleet(hosts, 0, seed, {.note_condemned = false, .has_threads = true}),
+Churn::Churn(size_t hosts, size_t vms_per_host, uint64_t seed, size_t directory_hosts)
+    : fleet(hosts, 0, seed,
+            {.note_condemned = false, .has_threads = true, .directory_hosts = directory_hosts}),
       random_(seed),
       population_(hosts * vms_per_host),
       vms_(population_) {

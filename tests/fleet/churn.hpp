@@ -22,7 +22,7 @@ class Churn {
     size_t false_verdicts = 0;
   };
 
-  Churn(size_t hosts, size_t vms_per_host, uint64_t seed);
+  Churn(size_t hosts, size_t vms_per_host, uint64_t seed, size_t directory_hosts);
 
   // `event` comes first. Sockets whose hosts it parts do not count.
   Costs run(Time span, const std::function<void()>& event = {});

@@ -44,7 +44,7 @@ class Crowd {
     base::check(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "cannot listen");
     for (size_t host = 0; host < hosts; ++host)
       nodes_.emplace_back(HostBoot{{address(kFirstHost + host), agent.port}, host + 1}, secret,
-                          std::vector{agent}, host);
+                          std::vector{agent}, host, Patience(), 1);
     for (size_t host = 0; host < hosts; ++host) behind_.insert(host);
     Homes homes(agent);
     for (size_t host = 0; host < hosts; ++host)

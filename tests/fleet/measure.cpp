@@ -1,5 +1,5 @@
 // Prints what the fleet protocol costs each host in churn, and how fast it is:
-// fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED]]. See churn.hpp.
+// fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED [DIRECTORY_HOSTS]]]. See churn.hpp.
 #include <fmt/format.h>
 #include <malloc.h>
 
@@ -16,8 +16,8 @@ void report(const char* what, const Churn::Costs& costs) {
   std::fflush(stdout);
 }
 
-void measure(size_t hosts, size_t vms_per_host, Time span, uint64_t seed) {
-  Churn churn(hosts, vms_per_host, seed);
+void measure(size_t hosts, size_t vms_per_host, Time span, uint64_t seed, size_t directory_hosts) {
+  Churn churn(hosts, vms_per_host, seed, directory_hosts);
   Simulation& fleet = churn.fleet;
   fmt::print(
       "| Event | Packets a second | Busiest host | Worst second | Last second | Cores | Errors | Late | "
@@ -52,9 +52,11 @@ int main(int argc, char** argv) {
     return index < argc ? std::strtoull(argv[index], nullptr, 10) : otherwise;
   };
   if (number(1, 0) < 50 || number(1, 0) > 65535 || number(2, 0) < 3 || number(3, 1) == 0) {
-    fmt::print(stderr, "usage: fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED]], with at least 50 and 3\n");
+    fmt::print(stderr,
+               "usage: fleet_measure HOSTS VMS_PER_HOST [SECONDS [SEED [DIRECTORY_HOSTS]]], with at least 50 "
+               "and 3\n");
     return 2;
   }
   nearwire::fleet::measure(number(1, 0), number(2, 0), std::chrono::seconds(number(3, 10)),
-                           number(4, std::random_device()()));
+                           number(4, std::random_device()()), number(5, nearwire::fleet::kDirectoryHosts));
 }

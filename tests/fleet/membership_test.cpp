@@ -12,11 +12,10 @@ constexpr size_t kHosts = 100;
 constexpr size_t kJudge = 20;
 constexpr size_t kVictim = 63;
 constexpr Time kPromise = 2s;
-constexpr Time kLookedUp = kCensus + kHeartbeat;  // following_test.cpp has the younger connections
 
 class Observers : public testing::Test {
  protected:
-  Observers() { fleet.run(kLookedUp + Time(seed % 200)); }
+  Observers() { fleet.run(lookup + Time(seed % 200)); }
   void TearDown() override {
     if (HasFailure()) std::cerr << "seed " << seed << '\n';
   }
@@ -59,7 +58,7 @@ class Observers : public testing::Test {
     constexpr size_t kMover = kHosts - 1;
     const size_t kept = fleet.connect(judge, kMover);
     const size_t run = fleet.run_of(kMover);
-    fleet.run(kLookedUp);
+    fleet.run(lookup);
     pause(1min);
     freeze();
     fleet.lose_in_transit(kMover, kMover);
@@ -74,6 +73,8 @@ class Observers : public testing::Test {
   }
 
   const uint64_t seed = test_seed();
+  // following_test.cpp has the connections that are younger.
+  const Time lookup = Simulation::usual_directory_hosts < kHosts ? kCensus + kHeartbeat : 0ms;
   Simulation fleet{kHosts, 1, seed, {.note_condemned = false}};
   const size_t socket = fleet.connect(kJudge, kVictim);
 };

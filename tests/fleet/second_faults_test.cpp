@@ -10,7 +10,7 @@ namespace {
 using Traffic = Simulation::Traffic;
 
 constexpr Time kPromise = 2s;
-constexpr Simulation::Options kSockets{.clocks_differ = true, .note_condemned = false};
+const Simulation::Options kSockets{.clocks_differ = true, .note_condemned = false};
 
 // Host 20 watches neither the host that crashes nor any of its watchers.
 TEST(SecondFault, APartnersHostThatIsCutOffBeforeTheAlarmHasBegunItsOwnCount) {

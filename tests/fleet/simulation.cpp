@@ -102,7 +102,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
   std::vector<Endpoint> seeds;
   for (size_t seed = 0; seed < std::min<size_t>(3, machines.size()); ++seed)
     seeds.push_back(machines[seed].host.endpoint);
-  machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
+  machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience, options_.directory_hosts);
   machine.echo_replies.clear();
   machine.all_followed = kNever;
   machine.overhears_until = machine.overhears_strays_until = kNever;

@@ -1,9 +1,11 @@
 // Real fleet::Nodes and SweepPlanners, with their real datagrams, on a simulated network and clock.
 //
 // simulation.cpp has the hosts, their agents and the network. simulated_vms.cpp has the VMs, and as much of
-// TCP as crash detection depends on.
+// TCP as crash detection depends on. With FLEET_FOLLOWS in the environment, a fleet of more than eight hosts
+// follows addresses, as one of more than kDirectoryHosts does.
 #pragma once
 
+#include <cstdlib>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -125,11 +127,15 @@ class Simulation {
     std::map<size_t, std::chrono::nanoseconds> busy_until{};
   };
 
+  static inline const size_t usual_directory_hosts =
+      std::getenv("FLEET_FOLLOWS") != nullptr ? Homes::kCount : kDirectoryHosts;
+
   struct Options {
     bool clocks_differ = false;
     bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
     bool has_threads = false;    // after the boot too, for a large fleet with no loss, racks or taps
     Patience patience{};
+    size_t directory_hosts = usual_directory_hosts;
   };
 
   // Returns once every host has had the time to learn of every VM. VM n * hosts + h starts on host h.

@@ -10,7 +10,7 @@ from harness import BUILD, wait_until
 from partners import PROMISE, Partner, act, fleets, serve
 from releases import install
 
-HOSTS = 12  # more than are homes of one address
+HOSTS = 6
 
 
 @pytest.fixture

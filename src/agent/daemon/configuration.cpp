@@ -30,7 +30,8 @@ fleet::FleetSettings Configuration::fleet() const {
                              {fleet_key.begin(), fleet_key.end()},
                              settings.fleet_partition_ms,
                              control::machines_tenant(),
-                             {fleet_second_key.begin(), fleet_second_key.end()}};
+                             {fleet_second_key.begin(), fleet_second_key.end()},
+                             settings.fleet_directory_hosts};
   std::erase_if(fleet.peers, std::not_fn(is_numeric));
   return fleet;
 }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "agent/fleet/monitor.hpp"
 #include "base/error.hpp"
 #include "control/fields.hpp"
 
@@ -39,6 +40,8 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"result", result()}});
 } catch (const json::exception& error) {
   return text_of({{"error", fmt::format("bad request: {}", error.what())}});
+} catch (const fleet::StillAsking& error) {
+  return text_of({{"error", error.what()}, {"busy", true}});
 } catch (const std::exception& error) {
   return text_of({{"error", error.what()}});
 }

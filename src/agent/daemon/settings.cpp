@@ -180,6 +180,7 @@ const Key& key_named(const std::string& name) {
       {"fleet.listen", single(&Settings::fleet_listen, host_and_port)},
       {"fleet.peers", list(&Settings::fleet_peers, text)},
       {"fleet.partition_ms", single(&Settings::fleet_partition_ms, patience)},
+      {"fleet.directory_hosts", single(&Settings::fleet_directory_hosts, number(1, 1'000'000))},
       {"fleet.key_file", single(&Settings::fleet_key_file, absolute_path)},
       {"fleet.second_key_file", single(&Settings::fleet_second_key_file, absolute_path_or_none)},
   };

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "agent/fleet/record.hpp"
+
 namespace nearwire::agent {
 
 inline constexpr char kDefaultConfigFile[] = "/etc/nearwire/agent.toml";
@@ -33,12 +35,14 @@ struct Settings {
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
   std::string fleet_second_key_file;
   std::string fleet_partition_ms = "1400";  // or "patient" or "never"
+  uint32_t fleet_directory_hosts = fleet::kDirectoryHosts;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, restart_seconds,
                                                 tcp_vms, tcp_ports, discovery_enabled, discovery_folder,
                                                 discovery_tenant, containers_by_default, metrics_listen,
                                                 log_level, fleet_listen, fleet_peers, fleet_key_file,
-                                                fleet_second_key_file, fleet_partition_ms)
+                                                fleet_second_key_file, fleet_partition_ms,
+                                                fleet_directory_hosts)
 
 // In the state folder, for `settings_on_disk`.
 inline constexpr char kInvocationFileName[] = "invocation.json";

@@ -226,12 +226,12 @@ void Directory::note_displaced_died(Dossier& dossier, Time now) {
   keep_death(dossier, death, now);
 }
 
-void Directory::adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_home) {
+void Directory::adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_kept) {
   for (const AddressKey& key : keys_naming(host.address)) {
     Dossier& known = dossiers_.at(key);
     const bool its = known.record.host.endpoint == host || known.last_host == host ||
                      (known.death && known.death->host.endpoint == host);
-    if (its && !known.is_passed_on && is_home(key.address)) note_news(known, true);
+    if (its && !known.is_passed_on && is_kept(key.address)) note_news(known, true);
   }
 }
 

@@ -1,4 +1,4 @@
-// The latest record of each address that this host has, follows or is a home of. It is pure.
+// The latest record of each address that this host knows. It is pure.
 //
 // Order. A host gives each change a version above the one that it knows. If it knew too little, as after a
 // boot with no network, it later meets a record that outranks its own. It then defends its VM with a higher
@@ -152,7 +152,7 @@ class Directory {
   void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They
   // include those of the VMs that have left it: a host that missed the move takes them for signs of its life.
-  void adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_home);
+  void adopt(const Endpoint& host, const std::function<bool(const Address&)>& is_kept);
   // Forgets what has ended before `time` or is not needed, on the next few hosts. So many `calls` reach all.
   void drop_old(Time time, size_t calls, const std::function<bool(const Dossier&)>& is_needed);
   // Forgets the VMs that ran on it.
@@ -164,6 +164,8 @@ class Directory {
   [[nodiscard]] const AddressRecord* move_from(const Address& address) const;
   // Of all tenants.
   [[nodiscard]] Dossiers with_address(const Address& address) const;
+  // Whether any address is in its /16, or for IPv6 its /48.
+  [[nodiscard]] bool has_any_near(const Address& address) const;
   // Those whose latest record is of a host at that address.
   [[nodiscard]] Dossiers on_host(const Address& host) const;
   // The addresses whose owners have died within kLongestDrain, and have no successor.

@@ -2,8 +2,8 @@
 //
 // It asks the host of an address's last record for every change, which is to follow the address there. While
 // it has no record, or that host may be unable to tell, it also follows the address at its homes, which is a
-// lookup. Requests have leases, so nothing has to be called off. A host that is a home of every address asks
-// for nothing.
+// lookup. Requests have leases, so nothing has to be called off. A host of a small fleet takes all instead,
+// and asks for nothing.
 #include <algorithm>
 
 #include "agent/fleet/node.hpp"
@@ -11,8 +11,8 @@
 namespace nearwire::fleet {
 namespace {
 
-// How many homes each lookup asks, and how long it is until the next. Most addresses that the first does not
-// find are those of machines outside Nearwire.
+// How many homes each lookup asks, and how long it is until the next. An address that is near no known VM's
+// is most likely that of a machine outside Nearwire, and begins with the last.
 struct Lookup {
   size_t homes;
   Time wait;
@@ -22,23 +22,35 @@ constexpr std::array kLookups{Lookup{1, kHeartbeat}, Lookup{3, 16 * kHeartbeat},
 constexpr size_t kFirstOfKnown = 2;  // an address with a record begins with this one
 // In each tick: of the addresses with no record, and of those with one.
 constexpr std::array<size_t, 2> kMostLookups{256, 8};
+constexpr size_t kMostFollows = 16384;  // for each asker
 
 }  // namespace
 
-// Each VM's new addresses take turns, so that one with very many holds up no other's.
+// Each asker's new addresses take turns, so that one with very many holds up no other's.
 void Node::follow(const AddressKey& key, Time now, uint64_t vm, bool is_for_a_sweep) {
-  if (key.address.is_loopback()) return;
-  Time turn = kNever;
+  if (takes_all_ || key.address.is_loopback()) return;
   if (!follows_.contains(key)) {
-    Time& last = last_turns_.try_emplace(vm, kNever).first->second;
-    if (last > now + kForgetting) return;  // a later census asks again
-    turn = last = std::max(last, now - kShortCut) + kBetweenLookups;
+    const Asker asker{vm, directory_.has_any_near(key.address)};
+    Share& share = shares_[asker];
+    if (share.follows == kMostFollows) return;  // a later census asks again
+    ++share.follows;
+    share.last_turn = std::max(share.last_turn, now - kShortCut) + kBetweenLookups;
+    follows_.emplace(key, Follow{.asker = asker, .turn = share.last_turn});
+    index_by_place(key);
   }
-  const auto [entry, is_new] = follows_.try_emplace(key, Follow{.turn = turn});
-  entry->second.needed = std::max(entry->second.needed, now);
-  entry->second.is_for_a_sweep |= is_for_a_sweep;
-  if (is_new) index_by_place(key);
+  Follow& state = follows_.at(key);
+  state.needed = std::max(state.needed, now);
+  state.is_for_a_sweep |= is_for_a_sweep;
   pursue(key, now);
+}
+
+// No homes have all of a host's VMs. And an arrival is told to every host anyway.
+bool Node::has_asked_all_about(const Address& address, Time now) {
+  if (takes_all_) return true;
+  const auto [asked, is_new] = asked_of_all_.try_emplace(address, now);
+  if (!is_new) return is_heard() || now - asked->second >= kShortCut;
+  for (const Endpoint& host : membership_.reachable()) request(host, {kEveryTenant, address}, kErrorDue);
+  return false;
 }
 
 const Node::Follow* Node::following(const AddressRecord& record) const {
@@ -51,7 +63,6 @@ const Node::Follow* Node::following(const AddressRecord& record) const {
 
 // Call it whenever something that it reads may have changed.
 void Node::pursue(const AddressKey& key, Time now) {
-  if (is_home_of_all()) return;
   Follow& state = follows_.at(key);
   const AddressRecord* known = directory_.find(key);
   // Any connection to a next owner is found by the sweep that follows its news.
@@ -131,6 +142,7 @@ void Node::make_lookups(Time now) {
       plan_lookup(key, state, kForever);
       if (!needs_homes(key, state, now)) continue;
       if (directory_.find(key) != nullptr) state.lookups = std::max(state.lookups, kFirstOfKnown);
+      if (!directory_.has_any_near(key.address)) state.lookups = kLookups.size();
       const Lookup& lookup = kLookups.at(std::min(state.lookups++, kLookups.size() - 1));
       std::vector<Endpoint> homes = homes_.of(key.address);
       std::erase(homes, self_.endpoint);
@@ -146,14 +158,13 @@ void Node::make_lookups(Time now) {
 }
 
 void Node::request(const Endpoint& host, const AddressKey& key, Time lease) {
-  if (takers_of_all_.contains(host)) return;
+  if (!peers_.at(host).link.takes_requests()) return;
   outbox_.add(host, {.key = key, .lease = lease});
   behind_.insert(host);
 }
 
 void Node::renew_follows(Time now) {
   std::erase_if(followers_, [&](const auto& entry) { return entry.second <= now; });
-  std::erase_if(last_turns_, [&](const auto& entry) { return entry.second < now - kShortCut; });
   for (auto next = follows_.begin(); next != follows_.end();) {
     const AddressKey key = next->first;
     if (now - next->second.needed < kInterest) {
@@ -162,6 +173,7 @@ void Node::renew_follows(Time now) {
       continue;
     }
     plan_lookup(key, next->second, kForever);
+    if (--shares_.at(next->second.asker).follows == 0) shares_.erase(next->second.asker);
     next = follows_.erase(next);
     index_by_place(key);
   }

@@ -1,8 +1,7 @@
 // Which hosts keep the record of an address, so that others can find its owner. It is pure.
 //
 // Hosts and addresses stand in one ring, in the order of a hash. An address's homes are the kCount hosts
-// after it, and for each of those that is away, one more that works. So in a fleet of up to kCount hosts,
-// every host is a home of every address.
+// after it, and for each of those that is away, one more that works.
 #pragma once
 
 #include <vector>

@@ -43,9 +43,17 @@ Node::OtherHost& Node::peer(const Endpoint& host) {
   if (found != peers_.end()) return found->second;
   membership_.admit(host);
   awaited_.insert(host);
-  if (peers_.size() + 1 == Homes::kCount)
-    next_renewal_ = kNever;  // from now on addresses have to be asked for
-  return peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
+  unmet_.erase(host);
+  OtherHost& added = peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
+  note_growth();
+  return added;
+}
+
+// The sweeps find the addresses that now have to be followed.
+void Node::note_growth() {
+  last_growth_ = last_tick_;
+  if (peers_.size() + unmet_.size() >= directory_hosts_)
+    effects_.suspect_all |= std::exchange(takes_all_, false);
 }
 
 // Only as fast as they answer, or a fleet that starts together would drown in its own repeats. Each host
@@ -57,10 +65,14 @@ void Node::meet(Time now) {
     const auto next = unmet_.upper_bound(self_.endpoint);
     const auto named = unmet_.extract(next == unmet_.end() ? unmet_.begin() : next);
     const Endpoint& host = named.key();
-    if (peers_.contains(host) || is_ghost(host) || other_port_of(host)) continue;
-    peer(host);
-    membership_.recommend(host, named.mapped());
-    membership_.set_greeted(host, now + kLongestQueue);
+    if (peers_.contains(host)) {
+      if (peers_.at(host).link.established()) continue;
+    } else {
+      if (is_ghost(host) || other_port_of(host)) continue;
+      peer(host).is_met = true;
+      membership_.recommend(host, named.mapped());
+      membership_.set_greeted(host, now + kLongestQueue);
+    }
     greeted_.emplace(host, now);
     send_lacking(host, now);
   }
@@ -71,6 +83,7 @@ void Node::forget(const Endpoint& host, Time now) {
   outbox_.acknowledge(host, UINT64_MAX);
   takers_of_all_.erase(host);
   behind_.erase(host);
+  unmet_.erase(host);
   membership_.forget(host);
   awaited_.erase(host);
   peers_.erase(host);
@@ -109,26 +122,11 @@ void Node::retire(const Address& address, Time now) {
   forget(*host, now);
 }
 
-// The host that has retired it may not have known of these. Each host makes the same record.
-void Node::give_up_vms_of(const Endpoint& host, const AddressRecord& retirement, Time now) {
-  std::set<AddressKey> vms;
-  if (membership_.silence_of(host)) add_vms_of({host}, vms);
-  for (const AddressKey& key : vms) {
-    const AddressRecord& last = *directory_.find(key);
-    if (last.host.boot == retirement.host.boot || directory_.dossier(key)->awaits_restore(now)) continue;
-    directory_.merge({key, last.version + 1, last.incarnation, VmFate::kDead, retirement.since,
-                      retirement.host, kVanished},
-                     now);
-  }
-}
-
 void Node::learn_of_host(const AddressRecord& record, Time now) {
   if (record.key.address == self_.endpoint.address && record.host != self_)
     return directory_.announce_host(record.key.address, now);
-  if (record.key.address != record.host.endpoint.address) {
-    if (const auto host = other_port_of({record.key.address, 0})) give_up_vms_of(*host, record, now);
+  if (record.key.address != record.host.endpoint.address)
     return forget_address(record.key.address, record.since, now);
-  }
   const Time pause(std::min<uint64_t>(record.incarnation, kLongestPause.count()));
   membership_.set_pause(record.host.endpoint, record.since + pause);
   if (peers_.contains(record.host.endpoint))

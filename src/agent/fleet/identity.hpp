@@ -14,6 +14,7 @@ struct FleetSettings {
   std::string partition_ms = "1400";  // how long a host may be silent, or "patient" or "never"
   std::string own_tenant{};  // the one that this host's containers have by default: see strangers.hpp
   std::string second_key{};  // is accepted too, if there is one
+  size_t directory_hosts = kDirectoryHosts;
 };
 
 // Throws unless the file is private and long enough.

@@ -71,6 +71,15 @@ Directory::Dossiers Directory::with_address(const Address& address) const {
   return found;
 }
 
+bool Directory::has_any_near(const Address& address) const {
+  const ptrdiff_t shared = address.family() == AF_INET ? 14 : 6;  // bytes
+  AddressKey first;
+  std::copy_n(address.bytes.begin(), shared, first.address.bytes.begin());
+  const auto next = dossiers_.lower_bound(first);
+  return next != dossiers_.end() &&
+         std::equal(address.bytes.begin(), address.bytes.begin() + shared, next->first.address.bytes.begin());
+}
+
 std::vector<AddressKey> Directory::keys_naming(const Address& host) const {
   const auto found = by_host_.find(host);
   if (found == by_host_.end()) return {};

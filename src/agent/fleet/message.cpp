@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -20,6 +21,8 @@ const unsigned char* raw(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
+constexpr uint64_t kFollows = 2;  // in a session
+
 struct FieldWriter {
   template <typename... Values>
   void operator()(const Values&... values) {
@@ -28,6 +31,7 @@ struct FieldWriter {
   void seven_bytes(uint64_t number) {
     bytes.append(reinterpret_cast<const char*>(&number), sizeof number - 1);
   }
+  void session(uint64_t number, bool follows = false) { (*this)(number | (follows ? kFollows : 0)); }
   void age(Time span) { (*this)(span); }
   void moment(Time time) { (*this)(now - time); }
   void flags(bool low, bool high) { (*this)(static_cast<uint8_t>((low ? 1 : 0) | (high ? 2 : 0))); }
@@ -42,6 +46,11 @@ struct FieldReader {
     (take(&values, sizeof values), ...);
   }
   void seven_bytes(uint64_t& number) { take(&number, sizeof number - 1); }
+  bool session(uint64_t& number) {
+    (*this)(number);
+    return can_be_asked(number) && (std::exchange(number, number & ~kFollows) & kFollows) != 0;
+  }
+  void session(uint64_t& number, bool& follows) { follows = session(number); }
   void age(Time& span) {
     (*this)(span);
     valid = valid && span >= -kGreatestAge && span <= kGreatestAge;
@@ -108,8 +117,10 @@ void header_fields(auto& stream, auto& message) {
   stream(message.kind);
   endpoint_fields(stream, message.from);
   endpoint_fields(stream, message.to);
-  stream(message.session, message.counter, message.challenge, message.response, message.your_session,
-         message.received, message.verdicts, message.digest, message.after, message.through);
+  stream.session(message.session, message.follows);
+  stream(message.counter, message.challenge, message.response);
+  stream.session(message.your_session);
+  stream(message.received, message.verdicts, message.digest, message.after, message.through);
 }
 
 std::vector<AddressRecord> read_records(FieldReader& reader) {

@@ -57,6 +57,7 @@ struct Message {
   uint64_t counter = 0;
   uint64_t challenge = 0;
   uint64_t response = 0;
+  bool follows = false;  // its sender asks for the addresses that it wants. Any other agent takes all
 
   uint64_t your_session = 0;  // to which the next field refers
   uint64_t received = 0;      // how much of the addressee's outbox the sender has
@@ -72,9 +73,9 @@ struct Message {
   std::vector<SocketQuery> queries{};
 };
 
-// An agent with an odd session, which those up to release 0.5.0 have, asks for no address and is no home. It
-// is sent all that a host has to pass on.
-constexpr bool follows_addresses(uint64_t session) {
+// A session is a multiple of four, and travels with `follows` in its second bit. Those of releases up to
+// 0.5.0 are odd. Such an agent is no home, and can be asked for no address.
+constexpr bool can_be_asked(uint64_t session) {
   return session % 2 == 0;
 }
 

@@ -40,7 +40,8 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
     : identity_(settings),
       gone_(std::move(gone)),
       folder_(state_folder),
-      node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
+      node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience,
+            settings.directory_hosts),
       strangers_(node_, identity_.self, hash_of(settings.own_tenant)),
       store_(state_folder, identity_.self.boot) {
   if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
@@ -103,8 +104,17 @@ void CrashMonitor::announce_pause(Time length) {
 
 void CrashMonitor::retire(const Address& host) {
   const std::lock_guard lock(mutex_);
+  ask_all_about({host});
   node_.retire(host, steady_now());
   commit();
+}
+
+void CrashMonitor::ask_all_about(const std::vector<Address>& addresses) {
+  bool have_answered = true;
+  for (const Address& address : addresses) have_answered &= node_.has_asked_all_about(address, steady_now());
+  if (have_answered) return;
+  commit();
+  throw StillAsking("the agent is still asking the other hosts");
 }
 
 void CrashMonitor::flush() {

@@ -44,6 +44,11 @@ enum class Exit {
   kCrashed,       // its host has said so
 };
 
+// The same call succeeds once the other hosts have answered, or after kShortCut.
+struct StillAsking : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, the
 // overhearing thread, or a step of a VM's check. Nothing that is done under it can block.
 class CrashMonitor {
@@ -106,8 +111,8 @@ class CrashMonitor {
   // Whether a running VM, on any host, has one of these addresses.
   [[nodiscard]] bool has_owner(const MonitoredVm& vm) const;
   [[nodiscard]] bool has_departed_owner(const MonitoredVm& vm) const;
-  // The keys of the tenants under which that run is on record.
-  [[nodiscard]] std::set<uint64_t> tenants_of_run(const MonitoredVm& vm) const;
+  // The keys of the tenants under which that run is on record. It may throw StillAsking.
+  [[nodiscard]] std::set<uint64_t> tenants_of_run(const MonitoredVm& vm);
 
   // The callbacks of a Sweeper, which may be inside the VM.
   Ruling rule(const std::string& name, const AddressKey& peer, Time heard);
@@ -115,7 +120,7 @@ class CrashMonitor {
 
   // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
   void introduce(const std::vector<sockets::Endpoint>& hosts);
-  // See Node for these two.
+  // See Node for these two. The second may throw StillAsking.
   void announce_pause(Time length);
   void retire(const Address& host);
   // Waits a moment for dead VMs' sockets to be reset, before an orderly stop.
@@ -147,6 +152,7 @@ class CrashMonitor {
   void note_heard_alone(const AddressKey& peer, Time heard);
   void note_unplugged(const std::string& name);
   void save_unplugged();
+  void ask_all_about(const std::vector<Address>& addresses);
   void commit();
   void receive();
   void await_datagrams();

@@ -14,12 +14,13 @@ bool due(Time& next, Time period, Time now) {
 }  // namespace
 
 Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-           Patience patience)
+           Patience patience, size_t directory_hosts)
     : self_(self),
       secret_(secret),
       patience_(patience),
+      directory_hosts_(directory_hosts),
       random_(random),
-      session_(random_() << 2 | 2),
+      session_(random_() << 3 | 4),
       directory_(self),
       membership_(self.endpoint) {
   set_seeds(seeds);
@@ -33,14 +34,14 @@ void Node::learn(const AddressRecord& record, Time now) {
   directory_.merge(record, now);
   if (!is_news) return;
   if (record.key.tenant == kHostsTenant) return learn_of_host(record, now);
-  const bool is_change = known != nullptr || is_home_of_all() || now - record.since < kLongestQueue;
+  const bool is_change = known != nullptr || takes_all_ || now - record.since < kLongestQueue;
   if (is_change && membership_.is_out_of_reach(record.host.endpoint))
     indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   if (known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0)
     effects_.changes.suspect.insert(record.key);
   // So may one whose owner is younger than the connection for which it has been looked up.
-  if (const Follow* wish = known == nullptr && !is_home_of_all() ? following(record) : nullptr;
+  if (const Follow* wish = known == nullptr && !takes_all_ ? following(record) : nullptr;
       wish != nullptr && (wish->is_for_a_sweep || now - record.since < kShortCut))
     effects_.changes.suspect.insert(record.key);
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
@@ -125,6 +126,9 @@ void Node::tick(Time now) {
   if (now >= next_revisit_) revisit_silent_hosts(now);
   give_up_missing_vms(now);
   tell_of_adrift_vms(now);
+  for (const Endpoint& host : awaited_) {
+    if (!takes_all_ && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
+  }
   retransmit(now);
   meet(now);
   started_ = std::min(started_, now);
@@ -135,7 +139,7 @@ void Node::tick(Time now) {
   }
   if (due(next_forgetting_, kBetweenSyncs, now)) forget_old(now);
   if (due(next_renewal_, kForgetting, now)) renew_follows(now);
-  effects_.wants_census |= !is_home_of_all() && due(next_census_, kCensus, now);
+  effects_.wants_census |= !takes_all_ && due(next_census_, kCensus, now);
 }
 
 // Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
@@ -197,7 +201,7 @@ void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
     directory_.note_silent(host, membership_.silence_of(host)->began, now);
     if (state.as_home == Homes::State::kWorking) set_home(host, Homes::State::kAway, now);
   }
-  for (const Endpoint& host : hosts) directory_.adopt(host, std::bind_front(&Node::is_home, this));
+  for (const Endpoint& host : hosts) directory_.adopt(host, std::bind_front(&Node::keeps_for, this, host));
   group_silences(hosts);
 }
 
@@ -247,6 +251,7 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 }
 
 void Node::forget_old(Time now) {
+  std::erase_if(asked_of_all_, [&](const auto& entry) { return now - entry.second > kErrorDue; });
   directory_.drop_old(now - kMemory, kForgetting / kBetweenSyncs,
                       [&](const Directory::Dossier& known) { return is_needed(known, now); });
   for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {

@@ -68,7 +68,7 @@ class Node {
   // `random` must differ each time that an agent starts. Both times of `patience` are from kPatience to
   // kGreatestAge.
   Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-       Patience patience = {});
+       Patience patience = {}, size_t directory_hosts = kDirectoryHosts);
 
   // Takes in a record that was stored or received.
   void learn(const AddressRecord& record, Time now);
@@ -78,6 +78,8 @@ class Node {
   // The VM with that incarnation has a connection to that address. Say so again within kInterest, for as long
   // as it has. A sweep is made again once the address's record has come.
   void follow(const AddressKey& key, Time now, uint64_t vm, bool is_for_a_sweep = false);
+  // True once this host knows of the VMs at that address, or on the host that has it. Until then it asks.
+  bool has_asked_all_about(const Address& address, Time now);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
@@ -151,17 +153,19 @@ class Node {
     bool silent = false;
     bool is_one_of_several = false;  // in its present silence
     bool heeds_pauses = false;
+    bool is_met = false;  // one side has begun to greet the other
     Homes::State as_home = Homes::State::kNone;
     uint64_t received = 0;        // of its outbox
     uint64_t acknowledged = 0;    // of ours
     Time silence_from = kNever;   // as for a VM, after news that it has one more
     uint32_t verdicts_given = 0;  // on it
     uint32_t verdicts_suffered = 0;
-    bool answer_due = false;           // it must hear from us even if the outbox has nothing for it
-    int unanswered = 0;                // ticks since it was sent what it lacks
-    int stuck = 0;                     // the same, whatever else it has said meanwhile
-    Time spoke = kNever;               // when its agent sent its last datagram
-    Time echoed = kNever;              // when its kernel's last answer was read
+    bool answer_due = false;  // it must hear from us even if the outbox has nothing for it
+    int unanswered = 0;       // ticks since it was sent what it lacks
+    int stuck = 0;            // the same, whatever else it has said meanwhile
+    Time spoke = kNever;      // when its agent sent its last datagram
+    Time echoed = kNever;     // when its kernel's last answer was read
+    Time next_roster = kNever;
     std::optional<Endpoint> bridge{};  // the last host that forwarded a datagram from it
     uint32_t bridges_tried = 0;
   };
@@ -173,11 +177,20 @@ class Node {
     Time sent;
   };
 
+  // A VM, and whether the addresses are near those of any VM that is known.
+  using Asker = std::pair<uint64_t, bool>;
+
+  struct Share {
+    Time last_turn = kNever;
+    size_t follows = 0;
+  };
+
   struct Follow {
+    Asker asker;
     Time needed = kNever;  // last
     Endpoint source{};
     Time renewed = kNever;  // there
-    Time turn = kNever;     // of its first lookup, among those of the VM that has asked for it
+    Time turn = kNever;     // of its first lookup, among those of its asker
     Time lookup_due = kForever;
     size_t lookups = 0;  // that have been made
     bool is_for_a_sweep = false;
@@ -196,6 +209,7 @@ class Node {
   void act_on(const Incoming& incoming, OtherHost& peer, Time now);
   void take_roster(const Message& roster);
   void meet(Time now);
+  void note_growth();
   // True if it has asked for records.
   bool take_update(const Incoming& update, OtherHost& peer, Time now);
   void answer_inquiry(const Incoming& inquiry, Time now);
@@ -234,7 +248,6 @@ class Node {
   void learn_of_host(const AddressRecord& record, Time now);
   void forget_old(Time now);
   void forget(const Endpoint& host, Time now);
-  void give_up_vms_of(const Endpoint& host, const AddressRecord& retirement, Time now);
   [[nodiscard]] bool is_ghost(const Endpoint& host) const;
   void forget_address(const Address& address, Time unless_spoke_after, Time now);
   [[nodiscard]] std::optional<Endpoint> other_port_of(const Endpoint& host) const;
@@ -248,7 +261,7 @@ class Node {
   void publish(Time now);
   [[nodiscard]] bool is_public(const Directory::Dossier& known, Time now) const;
   [[nodiscard]] bool is_home(const Address& address) const;
-  [[nodiscard]] bool is_home_of_all() const { return peers_.size() < Homes::kCount; }
+  [[nodiscard]] bool keeps_for(const Endpoint& host, const Address& address) const;
   void index_by_place(const AddressKey& key);
   void tell(const Endpoint& host, const Directory::Dossier& known);
   void tell_followers(const AddressKey& followed, const Directory::Dossier& known, Time now);
@@ -280,6 +293,8 @@ class Node {
   HostBoot self_;
   Secret secret_;
   Patience patience_;
+  size_t directory_hosts_;
+  bool takes_all_ = true;   // until it knows more hosts than that
   std::mt19937_64 random_;  // what it draws need only be unique: nobody without the key can use it
   uint64_t session_;
   uint64_t counter_ = 0;
@@ -293,12 +308,13 @@ class Node {
   std::set<std::pair<uint64_t, AddressKey>> by_place_;            // what is followed or passed on
   std::array<std::set<std::pair<Time, AddressKey>>, 2> lookups_;  // of addresses with no record, and with one
   std::array<size_t, 2> lookups_made_{};                          // since the last tick
-  std::map<uint64_t, Time> last_turns_;                           // by VM
-  std::set<Endpoint> takers_of_all_;                              // see follows_addresses
+  std::map<Asker, Share> shares_;
+  std::map<Address, Time> asked_of_all_;
+  std::set<Endpoint> takers_of_all_;
   std::set<Endpoint> behind_;           // peers that have got an item since they were last caught up
   bool has_public_news_ = false;        // the same for all
   std::set<Endpoint> awaited_;          // peers that have been sent something and not answered
-  std::map<Endpoint, Endpoint> unmet_;  // hosts that only a roster has named, each with its sender
+  std::map<Endpoint, Endpoint> unmet_;  // hosts that have yet to be greeted, each with one that has named it
   std::map<Endpoint, Time> greeted_;    // those of them that have lately been hailed, and have not answered
   std::set<Address> own_addresses_;
   Endpoint last_in_turn_ = self_.endpoint;
@@ -312,6 +328,7 @@ class Node {
       indirect_news_;         // lately learnt of hosts that are out of direct reach
   size_t mute_observed_ = 0;  // at the last tick
   Time started_ = kForever;
+  Time last_growth_ = kNever;  // of the known hosts
   Time last_tick_ = kNever;
   Time last_tick_due_ = kNever;  // when it should have been
   Time tick_due_ = kNever;       // the next, as of the last effects

@@ -23,7 +23,7 @@ class Outbox {
   struct Reader {
     Endpoint host;
     uint64_t acknowledged;
-    bool takes_all;  // see follows_addresses in message.hpp
+    bool takes_all;  // see Message::follows
   };
 
   void add(const Endpoint& host, const Item& item) { put(by_host_[host], item); }

@@ -33,6 +33,7 @@ class PeerLink {
   explicit PeerLink(uint64_t challenge) : challenge_(challenge) {}
 
   [[nodiscard]] bool established() const { return session_ != 0; }
+  [[nodiscard]] bool takes_requests() const { return can_be_asked(session_); }
 
   Admission admit(const Message& message) {
     const bool same = established() && message.session == session_;

@@ -1,12 +1,12 @@
 // Whom a Node tells of a change to its directory.
 //
 //   Who                        Is told
+//   a host that takes all      all that this host has to pass on
 //   an address's homes         what this host has to pass on about it
 //   its followers              every change, whoever has made it
 //   its last owner's host      by the homes, of the next owner. So it can tell its own followers
 //   a host with a new agent    what its homes and followers know of its VMs
-//   every host                 what this host has to pass on about a host, or about a VM that may land
-//   anywhere
+//   every host                 what this host has to pass on about a host or a VM in transit
 #include <algorithm>
 
 #include "agent/fleet/node.hpp"
@@ -35,12 +35,15 @@ void Node::publish(Time now) {
       has_public_news_ |= is_for_all;
       if (is_for_all) continue;
       behind_.insert(takers_of_all_.begin(), takers_of_all_.end());
-      for (const Endpoint& home : homes_.of(key.address)) tell(home, *known);
+      for (const Endpoint& home : homes_.of(key.address)) {
+        if (!takers_of_all_.contains(home)) tell(home, *known);
+      }
     }
     tell_followers(key, *known, now);
     tell_followers({kEveryTenant, key.address}, *known, now);
     if (known->record.host == self_) tell_followers({kEveryTenant, self_.endpoint.address}, *known, now);
-    if (known->last_host && !is_home_of_all() && is_home(key.address)) tell(*known->last_host, *known);
+    if (known->last_host && !takers_of_all_.contains(*known->last_host) && is_home(key.address))
+      tell(*known->last_host, *known);
   }
 }
 
@@ -55,6 +58,11 @@ bool Node::is_public(const Directory::Dossier& known, Time now) const {
 
 bool Node::is_home(const Address& address) const {
   return homes_.arc_of(self_.endpoint).contains(Homes::place_of(address));
+}
+
+// Whether this host is one of those that speak of that host's VM, when that host cannot.
+bool Node::keeps_for(const Endpoint& host, const Address& address) const {
+  return takes_all_ ? membership_.would_observe(host) : is_home(address);
 }
 
 void Node::index_by_place(const AddressKey& key) {
@@ -91,10 +99,8 @@ void Node::add_follower(const Endpoint& host, const AddressRecord& request, Time
   if (const Directory::Dossier* known = directory_.dossier(key); known && known->digest() != request.version)
     tell(host, *known);
   if (key.tenant != kEveryTenant) return;
-  for (const Directory::Dossier* known : key.address == self_.endpoint.address
-                                             ? directory_.on_host(key.address)
-                                             : directory_.with_address(key.address))
-    tell(host, *known);
+  for (const Directory::Dossier* known : directory_.with_address(key.address)) tell(host, *known);
+  for (const Directory::Dossier* known : directory_.on_host(key.address)) tell(host, *known);
 }
 
 // Each address whose homes change goes to the new ones.
@@ -114,23 +120,21 @@ void Node::set_home(const Endpoint& host, Homes::State state, Time now) {
   peers_.at(host).as_home = state;
   for (const auto& [known, old_homes] : earlier) {
     for (const Endpoint& home : homes_.of(known->record.key.address)) {
-      if (std::ranges::count(old_homes, home) == 0) tell(home, *known);
+      if (std::ranges::count(old_homes, home) == 0 && !takers_of_all_.contains(home)) tell(home, *known);
     }
   }
 }
 
-// The host's agent is new, or has forgotten this host. It may have lost its own records too.
+// The host's agent is new, has forgotten this host, or no longer takes all. It may have lost its own records
+// too.
 void Node::start_over_with(const Endpoint& host, Time now) {
   if (peers_.at(host).as_home != Homes::State::kNone) set_home(host, Homes::State::kNone, now);
-  if (takers_of_all_.contains(host)) {
-    outbox_.acknowledge(host, UINT64_MAX);
-  } else {
-    set_home(host, Homes::State::kWorking, now);
-  }
+  if (takers_of_all_.contains(host)) outbox_.acknowledge(host, UINT64_MAX);
+  if (peers_.at(host).link.takes_requests()) set_home(host, Homes::State::kWorking, now);
   follow_again({kEveryTenant, host.address}, now);
   for (const Directory::Dossier* known : directory_.on_host(host.address)) {
     const AddressKey& key = known->record.key;
-    if (follow_again(key, now) || is_home(key.address) || is_public(*known, now)) tell(host, *known);
+    if (follow_again(key, now) || keeps_for(host, key.address) || is_public(*known, now)) tell(host, *known);
   }
 }
 
@@ -142,9 +146,10 @@ bool Node::is_needed(const Directory::Dossier& known, Time now) {
   // This host may have missed the end of a migration, and must know who has the addresses that it has lost.
   if (record.host != self_ && (known.departed || known.names(self_.endpoint.address)))
     follow(record.key, now, 0);
-  return is_home_of_all() || now - std::max(known.learned, known.heard) < kForgetting ||
+  const auto host = peers_.find(record.host.endpoint);
+  return takes_all_ || now - std::max(known.learned, known.heard) < kForgetting ||
          record.host.boot == self_.boot || record.anchor == kVanished ||
-         takers_of_all_.contains(record.host.endpoint) || is_home(record.key.address) ||
+         (host != peers_.end() && !host->second.link.takes_requests()) || is_home(record.key.address) ||
          following(record) != nullptr;
 }
 

@@ -20,7 +20,10 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   }
   const Endpoint from = message->from;
   const auto through = source != from && peers_.contains(source) ? std::optional(source) : std::nullopt;
+  const bool is_unknown = !peers_.contains(from);
   OtherHost& sender = peer(from);
+  sender.is_met = true;
+  if (is_unknown && message->follows) membership_.set_greeted(from, now + kLongestQueue);
   const PeerLink::Admission admission = sender.link.admit(*message);
   if (through) sender.bridge = through;
   if (admission == PeerLink::Admission::kRepeated) {
@@ -62,7 +65,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   if (admission != PeerLink::Admission::kNewSession) return;
   remind_of_adrift_vms(from, now);
   if (greeted_.erase(from) != 0) meet(now);
-  if (sender.seed) send(DatagramKind::kSync, from, now);
+  if (sender.seed && (takes_all_ || unmet_.empty())) send(DatagramKind::kSync, from, now);
   // The host has changed its port. Its kernel would answer the pings for the old one for ever.
   while (const auto former = other_port_of(from)) forget(*former, now);
 }
@@ -96,11 +99,12 @@ void Node::begin_session(const Message& first, OtherHost& peer, Time now) {
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
-  peer.heeds_pauses = false;
-  peer.answer_due = true;  // its answer shows that it trusts this session too
+  peer.heeds_pauses = first.follows;
+  // Its answer shows that it trusts this session too. Only a small fleet can afford to ask for that twice.
+  peer.answer_due |= !first.follows || first.your_session != session_;
   awaited_.erase(host);
   membership_.note_session(host, now);
-  follows_addresses(first.session) ? void(takers_of_all_.erase(host)) : void(takers_of_all_.insert(host));
+  first.follows ? void(takers_of_all_.erase(host)) : void(takers_of_all_.insert(host));
   start_over_with(host, now);
 }
 
@@ -108,7 +112,9 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   const uint64_t acknowledged = message.your_session == session_ ? message.received : 0;
   const bool is_answer = message.kind == DatagramKind::kAnswer;
   const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
-  if (acknowledged < std::exchange(peer.acknowledged, acknowledged)) start_over_with(message.from, now);
+  const bool begins_to_follow = message.follows && takers_of_all_.erase(message.from) != 0;
+  if (acknowledged < std::exchange(peer.acknowledged, acknowledged) || begins_to_follow)
+    start_over_with(message.from, now);
   outbox_.acknowledge(message.from, acknowledged);
   if (peer.as_home == Homes::State::kAway && !peer.silent)
     set_home(message.from, Homes::State::kWorking, now);
@@ -127,6 +133,8 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
 
 void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
   const Message& message = incoming.message;
+  // An update that is about to leave is an answer too.
+  const bool can_send = !incoming.through && !peer.silent && !awaited_.contains(message.from);
   switch (message.kind) {
     using enum DatagramKind;
     case kAnswer:
@@ -151,12 +159,10 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
       if (message.digest != membership_.digest()) send_roster(message.from, now);
       break;
     case kUpdate:
-      // The records that it has asked for are about to leave, and acknowledge it too.
-      if (take_update(incoming, peer, now) && !incoming.through && !peer.silent &&
-          !awaited_.contains(message.from) && behind_.contains(message.from))
-        return;
+      if (take_update(incoming, peer, now) && can_send && behind_.contains(message.from)) return;
       break;
     case kHail:
+      if (message.follows && can_send && peer.answer_due) return;
       break;
   }
   send(DatagramKind::kAnswer, message.from, now, {}, incoming.through);
@@ -164,11 +170,13 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
 
 void Node::take_roster(const Message& roster) {
   for (const Endpoint& host : roster.hosts) {
-    if (!peers_.contains(host)) unmet_[host] = roster.from;
+    if (!peers_.contains(host) && host != self_.endpoint) unmet_[host] = roster.from;
     if (!membership_.is_reachable(host)) membership_.recommend(host, roster.from);
   }
-  // This host may have missed every alarm about one that the sender cannot reach.
-  if (roster.hosts.empty()) return;
+  if (!unmet_.empty()) note_growth();
+  // This host may have missed every alarm about one that the sender cannot reach. But while a large fleet
+  // forms, the sender has yet to meet most of them.
+  if (roster.hosts.empty() || (!takes_all_ && last_tick_ - last_growth_ < kJoining)) return;
   for (auto next = roster.after == 0 ? peers_.begin() : peers_.lower_bound(roster.hosts.front());
        next != peers_.end() && (roster.through == 0 || next->first < roster.hosts.back()); ++next) {
     if (next->first != roster.from && !std::ranges::binary_search(roster.hosts, next->first))

@@ -79,6 +79,10 @@ enum class Stage : uint8_t {
   kFollowed,
 };
 
+// In a fleet of up to so many hosts, each takes the record of every VM. With 110 VMs a host, that is where
+// following starts to cost fewer packets: see journal/keepers.md.
+inline constexpr size_t kDirectoryHosts = 256;
+
 // A record of this tenant is no VM's. It says where the last host with that address is now, and its
 // `incarnation` for how many milliseconds that host may be paused.
 inline constexpr uint64_t kHostsTenant = ~uint64_t{0};

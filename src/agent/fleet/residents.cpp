@@ -358,7 +358,7 @@ bool CrashMonitor::has_departed_owner(const MonitoredVm& vm) const {
   });
 }
 
-std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) const {
+std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) {
   const std::lock_guard lock(mutex_);
   std::set<uint64_t> tenants;
   for (const Address& address : vm.addresses) {
@@ -367,6 +367,7 @@ std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) const {
         tenants.insert(known->record.key.tenant);
     }
   }
+  if (tenants.empty()) ask_all_about(vm.addresses);
   return tenants;
 }
 

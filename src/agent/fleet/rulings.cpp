@@ -79,7 +79,7 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
 
 Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now) {
   // One of another tenant only stands in for the peer, which is followed under every tenant.
-  if (!is_home_of_all() && (vm.resident.keys.empty() || vm.resident.keys[0].tenant == peer.tenant))
+  if (!takes_all_ && (vm.resident.keys.empty() || vm.resident.keys[0].tenant == peer.tenant))
     follow(peer, now, vm.resident.incarnation, directory_.find(peer) == nullptr);
   if (!vm.departed) {
     sighted(peer, heard);

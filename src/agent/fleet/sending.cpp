@@ -207,9 +207,12 @@ void Node::inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now
   }
 }
 
-// Each part begins with the last host of the one before, so that no host falls between two.
+// Each part begins with the last host of the one before, so that no host falls between two. A host that finds
+// its seed slow asks again and again, which must not make it slower.
 void Node::send_roster(const Endpoint& to, Time now) {
+  if (!takes_all_ && now < peers_.at(to).next_roster) return;
   std::vector<Endpoint> hosts = membership_.reachable();
+  peers_.at(to).next_roster = now + kTick / 2 * (hosts.size() / kHostsPerMessage);
   std::ranges::sort(hosts);
   for (size_t start = 0; start < hosts.size(); start += kHostsPerMessage - 1) {
     const size_t end = std::min(start + kHostsPerMessage, hosts.size());
@@ -226,6 +229,7 @@ void Node::send(DatagramKind kind, const Endpoint& to, Time now, Message message
   message.from = self_.endpoint;
   message.to = to;
   message.session = session_;
+  message.follows = !takes_all_;
   if (kind == DatagramKind::kAnswer) message.through = 1;
   message.counter = counter_ = next_counter(counter_, now);
   message.received = state.received;

@@ -41,7 +41,7 @@ void Node::sighted(const AddressKey& peer, Time time) {
 // It may be a VM that this host has yet to look up, and whose packets fill the queue that holds the answer
 // up.
 void Node::note_unknown_sender(Time time) {
-  if (!is_home_of_all()) membership_.link.note_traffic(time);
+  if (!takes_all_) membership_.link.note_traffic(time);
 }
 
 void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
@@ -63,7 +63,7 @@ void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Tim
   for (const Address& sender : senders) {
     const AddressKey key{vm.resident.keys[0].tenant, sender};
     sighted(key, time);
-    if (!is_home_of_all() && !follows_.contains(key)) follow(key, time, vm.resident.incarnation);
+    if (!takes_all_ && !follows_.contains(key)) follow(key, time, vm.resident.incarnation);
   }
 }
 
