@@ -7,7 +7,7 @@
 // which those addresses are local. It reads commands, and prints a line when the agent has heard the outcome:
 //
 //   end N      VM N dies      replace N    it dies, and its address gets a new owner
-//   sync       nothing
+//   sync       nothing        follow H ADDRESS   host H asks the agent about that address
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -90,9 +90,15 @@ class Crowd {
     flush(vm / vms_per_host_);
   }
 
+  void follow(size_t host, const Address& address) {
+    nodes_.at(host).follow({hash_of(""), address}, steady_now(), 0);
+    flush(host);
+  }
+
   void obey(const std::string& line) {
     if (line == "sync") return;
     const size_t vm = std::stoul(line.substr(line.find(' ')));
+    if (line.starts_with("follow")) return follow(vm, Address::parse(line.substr(line.rfind(' ') + 1)));
     const size_t host = vm / vms_per_host_;
     const Resident last = resident(vm);
     deaths_[vm] = steady_now();
@@ -114,9 +120,10 @@ class Crowd {
     return ntohl(raw);
   }
 
-  // The agent's kernel is taken to answer every ping. Only its observers have anything to say unprompted.
+  // The agent's kernel is taken to answer every ping. One host calls its roll as often as all its observers
+  // would.
   void tick(size_t host) {
-    if (host >= Membership::kObservers && !behind_.contains(host)) return;
+    if (host != 0 && !behind_.contains(host)) return;
     if (const Time now = steady_now(); nodes_[host].next_tick() <= now) {
       nodes_[host].echoed(agent_, now, now);
       nodes_[host].tick(now);

@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import subprocess
+import threading
 from pathlib import Path
 
 from harness import BUILD, Process
@@ -14,7 +15,7 @@ class Crowd:
     """It has a namespace of its own on the lab's network."""
 
     def __init__(self, lab, hosts, vms):
-        self.lab = lab
+        self.lab, self.telling = lab, threading.Lock()
         folder = Path("/run/nearwire/labs", lab.name)
         command = [PROGRAM, folder / "fleet.key", "10.2.0.1:7946", str(hosts), str(vms)]
         wait_for_network = ["sh", "-c", 'echo apart; read -r _; exec "$@"', "-"]
@@ -37,15 +38,16 @@ class Crowd:
         self.process.kill_group()
 
     def tell(self, line):
-        self.told += 1
-        print(line, file=self.process.stdin, flush=True)
+        with self.telling:
+            self.told += 1
+            print(line, file=self.process.stdin, flush=True)
 
     def await_agent(self):
         self.tell("sync")
         self.process.wait_for_output("heard\n" * self.told, 60)
 
-    def start(self, *command):
-        return Process(["nsenter", f"--net={self.netns}", *map(str, command)])
+    def start(self, *command, **options):
+        return Process(["nsenter", f"--net={self.netns}", *map(str, command)], **options)
 
     def crash(self, vm):
         ip(self.netns, f"route add blackhole {address_of(vm)} table local")

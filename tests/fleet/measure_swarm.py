@@ -1,4 +1,4 @@
-"""Prints how up to 1,000 real agents form a fleet and miss a rack: measure_swarm.py HOSTS.
+"""Prints how up to 1,000 real agents form a fleet and take faults: measure_swarm.py HOSTS [SETTING...].
 
 Each agent has a namespace of its own behind one router, and no VM. A lab has VMs, but 256 hosts at most.
 Run it as root, with tests/support in PYTHONPATH.
@@ -6,6 +6,9 @@ Run it as root, with tests/support in PYTHONPATH.
 
 import ipaddress
 import json
+import os
+import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -13,6 +16,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
@@ -27,13 +31,22 @@ mkdir -p /run/nearwire
 mount -t tmpfs -o mode=755 tmpfs /run/nearwire
 exec "$@" 2>"$0"
 """
+LONGEST = 30  # seconds
+HALVES = "10.3.0.0/17", "10.3.128.0/17"
+BETWEEN_HALVES = [f"from {one} to {other} blackhole" for one, other in (HALVES, HALVES[::-1])]
 
 
 def address_of(host):
-    return ipaddress.ip_address("10.3.0.1") + host
+    return ipaddress.ip_network(HALVES[host % 2])[1 + host // 2]
 
 
-def main(hosts, folder, stack):
+def busy_seconds():
+    """Of all cores."""
+    ticks = [int(count) for count in Path("/proc/stat").read_text().split()[1:8]]
+    return (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
+
+
+def main(hosts, more_settings, folder, stack):
     def in_new_namespace(*command):
         """The command starts after a line."""
         waiting = ["unshare", "--net", "sh", "-c", 'echo apart; read -r _; exec "$@"', "-"]
@@ -45,7 +58,7 @@ def main(hosts, folder, stack):
 
     def plug_in(host):
         settings = f"listen={address_of(host)}:7946", f"peers={address_of(0)}:7946", f"key_file={folder}/key"
-        options = [f"--set=fleet.{setting}" for setting in settings]
+        options = [f"--set=fleet.{setting}" for setting in (*settings, *more_settings)]
         logged = ["unshare", "--mount", "sh", "-ec", WITH_OWN_STORE_AND_LOG, folder / f"{host}.log"]
         command = [NEARWIRE, "agent", "--state-dir", folder / str(host), *options]
         agent, netns = in_new_namespace(*logged, *command)
@@ -56,64 +69,95 @@ def main(hosts, folder, stack):
         stack.enter_context(open(netns))  # so that its link and counters outlive the agent
         return agent
 
-    def status(host):
-        command = [NEARWIRE, "status", "--json", "--state-dir", folder / str(host)]
-        done = subprocess.run(command, capture_output=True, timeout=30)
-        return json.loads(done.stdout)["hosts"][0] if done.returncode == 0 else {}
+    def ask(host, command):
+        """Without `nearwire`, a thousand of which would take longer than the fleet does."""
+        try:
+            with socket.socket(socket.AF_UNIX) as agent:
+                agent.settimeout(LONGEST)
+                agent.connect(str(folder / str(host) / "control.sock"))
+                agent.sendall(json.dumps({"version": 1, "command": command}).encode() + b"\n")
+                return json.loads(agent.makefile().readline()).get("result", {})
+        except (OSError, ValueError):
+            return {}
 
-    def worker_that_reaches_all(host):
-        while (found := status(host)).get("fleet", {}).get("reachable_hosts") != hosts:
-            assert time.time() - began < 45, found.get("fleet")
-            time.sleep(0.1)
-        return found["worker_pid"]
+    def await_fleet(what, action):
+        def await_host(host):
+            while (reached := ask(host, "fleet").get("reachable_hosts")) != hosts:
+                if time.time() - began > LONGEST:
+                    sys.exit(f"{what}: after {LONGEST} s, host {host} reaches {reached}")
+                time.sleep(0.1)
+
+        before, used, began = packets(), busy_seconds(), time.time()
+        action()
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(await_host, range(hosts)))
+            print(f"{what}: all reach all in {time.time() - began:.1f} s, for {(packets() - before) // hosts}",
+                  f"packets and {(busy_seconds() - used) / hosts:.2f} CPU-s each", flush=True)
+            watch(began)
+            print("  verdicts:", sum(moment > began for _, _, moment in verdicts(range(hosts))), flush=True)
+            return [found["worker_pid"] for found in pool.map(lambda host: ask(host, "status"), range(hosts))]
+
+    def watch(began):
+        """Until 10 s after then."""
+        counts = [packets()]
+        while len(counts) < 2 or time.time() < began + 9.5:
+            time.sleep(1)
+            counts.append(packets())
+        print("  then each second:", *[(later - last) // hosts for last, later in pairwise(counts)])
+
+    def cut_into_halves():
+        began = time.time()
+        ip(wires, *[f"rule add {rule}" for rule in BETWEEN_HALVES])
+        print("A cut into halves:")
+        watch(began)
+        sides = {f"{address_of(host)}:7946": host % 2 for host in range(hosts)}
+        given = [(sides[peer] != judge % 2, moment - began) for judge, peer, moment in verdicts(range(hosts))
+                 if moment > began]
+        report(given, hosts * hosts // 2)
+
+    def report(given, due):
+        delays = sorted(delay for is_right, delay in given if is_right)
+        times = f", in {delays[0]:.2f} to {delays[-1]:.2f} s, half by {median(delays):.2f}" if delays else ""
+        print(f"  {len(delays)} of {due} verdicts{times}. False: {len(given) - len(delays)}", flush=True)
 
     def packets():
         rows = [line.split() for line in Path(f"/proc/{router.pid}/net/dev").read_text().splitlines()[2:]]
         return sum(int(row[2]) + int(row[10]) for row in rows)
 
     def verdicts(judges):
-        lines = [line for host in judges for line in open(folder / f"{host}.log") if "host_silent" in line]
-        events = map(json.loads, lines)
-        return [(event["peer"], datetime.fromisoformat(event["time"]).timestamp()) for event in events]
+        lines = [(host, line) for host in judges for line in open(folder / f"{host}.log")]
+        events = [(host, json.loads(line)) for host, line in lines if "host_silent" in line]
+        return [(host, each["peer"], datetime.fromisoformat(each["time"]).timestamp()) for host, each in events]
 
-    def cut_off(living, end):
-        lost = {f"{address_of(host)}:7946" for host in range(living, end)}
-        before, cut = packets(), time.time()
-        # A link with another address neither takes nor delivers anything. Dead hosts use no cores.
-        ip(wires, *[f"link set h{host} address 02:00:00:00:00:02" for host in range(living, end)])
-        for agent in agents[living:end]:
-            agent.kill_group()
-        print_cost(f"{len(lost)} die", workers[:living], lambda: time.sleep(6))
-        print(f"That took each {(packets() - before) // hosts} packets")
-        given = [(peer in lost, moment - cut) for peer, moment in verdicts(range(living)) if moment > cut]
-        delays = sorted(delay for is_right, delay in given if is_right)
-        print(f"{len(delays)} of {living * len(lost)} verdicts, and {len(given) - len(delays)} false ones")
-        if delays:
-            print(f"They came after {delays[0]:.2f} to {delays[-1]:.2f} s, half by {median(delays):.2f} s")
+    def crash_the_last():
+        last, lost = hosts - 1, f"{address_of(hosts - 1)}:7946"
+        began = time.time()
+        # A link with another address neither takes nor delivers anything. The agent stands still meanwhile.
+        ip(wires, f"link set h{last} address 02:00:00:00:00:02")
+        os.kill(workers[last], signal.SIGSTOP)
+        print("One dies:")
+        watch(began - 6)
+        report([(peer == lost, at - began) for _, peer, at in verdicts(range(last)) if at > began], last)
+        ip(wires, f"link set h{last} {LINK}")
+        os.kill(workers[last], signal.SIGKILL)
 
     ends = stack.enter_context(ExitStack())  # once all have been killed
     (folder / "key").touch(0o600)
     (folder / "key").write_bytes(bytes(32))
     router, wires = in_new_namespace("true")
     subprocess.run(["nsenter", f"--net={wires}", "sysctl", "-q", "net.ipv4.ip_forward=1"], check=True)
-    agents = [plug_in(host) for host in range(hosts)]
-    began = time.time()
-    for agent in agents:
-        print(file=agent.stdin, flush=True)
-    with ThreadPoolExecutor(4) as pool:
-        workers = list(pool.map(worker_that_reaches_all, range(hosts)))
-    print(f"All reach all after {time.time() - began:.1f} s at most")
-    print(f"That took each {packets() // hosts} packets", flush=True)
+    with ThreadPoolExecutor(8) as pool:
+        agents = list(pool.map(plug_in, range(hosts)))
+    workers = await_fleet("A cold start", lambda: [print(file=agent.stdin, flush=True) for agent in agents])
+    print_cost("Idle", workers, lambda: time.sleep(2))
+    workers = await_fleet("All restart", lambda: [os.kill(worker, signal.SIGKILL) for worker in workers])
+    crash_the_last()
     time.sleep(3)
-    before = packets()
-    print_cost("Idle", workers, lambda: time.sleep(5))
-    print(f"Idle packets a second for each host: {(packets() - before) / 5 / hosts:.0f}")
-    print("False verdicts:", len(verdicts(range(hosts))), flush=True)
-    cut_off(hosts - 1, hosts)
-    cut_off(hosts - 1 - hosts // 25, hosts - 1)
+    cut_into_halves()
+    await_fleet("It heals", lambda: ip(wires, *[f"rule del {rule}" for rule in BETWEEN_HALVES]))
 
 
 if __name__ == "__main__":
     raise_descriptor_limit()
     with tempfile.TemporaryDirectory(dir="/run") as name, ExitStack() as processes:
-        main(int(sys.argv[1]), Path(name), processes)
+        main(int(sys.argv[1]), sys.argv[2:], Path(name), processes)

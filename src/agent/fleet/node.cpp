@@ -127,7 +127,7 @@ void Node::tick(Time now) {
   give_up_missing_vms(now);
   tell_of_adrift_vms(now);
   for (const Endpoint& host : awaited_) {
-    if (!takes_all_ && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
+    if (!are_few() && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
   }
   retransmit(now);
   meet(now);
