@@ -81,18 +81,21 @@ def main(hosts, more_settings, folder, stack):
             return {}
 
     def await_fleet(what, action):
+        def spent():
+            seconds = (busy_seconds() - used) / hosts
+            return f"for {(packets() - before) // hosts} packets and {seconds:.2f} CPU-s each"
+
         def await_host(host):
             while (reached := ask(host, "fleet").get("reachable_hosts")) != hosts:
                 if time.time() - began > LONGEST:
-                    sys.exit(f"{what}: after {LONGEST} s, host {host} reaches {reached}")
+                    sys.exit(f"{what}: after {LONGEST} s, host {host} reaches {reached}, {spent()}")
                 time.sleep(0.1)
 
         before, used, began = packets(), busy_seconds(), time.time()
         action()
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(await_host, range(hosts)))
-            print(f"{what}: all reach all in {time.time() - began:.1f} s, for {(packets() - before) // hosts}",
-                  f"packets and {(busy_seconds() - used) / hosts:.2f} CPU-s each", flush=True)
+            print(f"{what}: all reach all in {time.time() - began:.1f} s, {spent()}", flush=True)
             watch(began)
             print("  verdicts:", sum(moment > began for _, _, moment in verdicts(range(hosts))), flush=True)
             return [found["worker_pid"] for found in pool.map(lambda host: ask(host, "status"), range(hosts))]
@@ -132,14 +135,12 @@ def main(hosts, more_settings, folder, stack):
     def crash_the_last():
         last, lost = hosts - 1, f"{address_of(hosts - 1)}:7946"
         began = time.time()
-        # A link with another address neither takes nor delivers anything. The agent stands still meanwhile.
+        # A link with another address neither takes nor delivers anything.
         ip(wires, f"link set h{last} address 02:00:00:00:00:02")
-        os.kill(workers[last], signal.SIGSTOP)
         print("One dies:")
         watch(began - 6)
         report([(peer == lost, at - began) for _, peer, at in verdicts(range(last)) if at > began], last)
         ip(wires, f"link set h{last} {LINK}")
-        os.kill(workers[last], signal.SIGKILL)
 
     ends = stack.enter_context(ExitStack())  # once all have been killed
     (folder / "key").touch(0o600)
