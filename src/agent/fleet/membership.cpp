@@ -211,7 +211,8 @@ void Membership::advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRoun
     return round.pressed.push_back(host);
   }
   if (!reaches(doubt.silence, kPressingAt)) {
-    if (doubt.state == State::kPressed && doubt.is_pursued) reprieved_ = now;
+    // A sighting from before the first probe comes late, and shows nothing to be coming back.
+    if (doubt.state == State::kPressed && doubt.is_pursued && alive > doubt.asked) reprieved_ = now;
     doubt.state = doubt.asked ? State::kSuspect : State::kAsked;
     doubt.pressing_rounds = 0;
     return;
