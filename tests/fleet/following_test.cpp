@@ -260,9 +260,9 @@ TEST(Growth, PastTheLimitAndBackMissesNoCrash) {
   EXPECT_FALSE(has_all(2) || has_all(3));
 }
 
-TEST(Greetings, TakeFourPacketsForEachTwoHosts) {
+TEST(Greetings, TakeFourPacketsForEachTwoHostsThatFollow) {
   constexpr size_t kMany = 190;
-  Simulation fleet(kMany, 0, test_seed(), {.note_condemned = false});
+  Simulation fleet(kMany, 0, test_seed(), {.note_condemned = false, .directory_hosts = Homes::kCount});
   size_t packets = 0;
   for (size_t host = 0; host < kMany; ++host) {
     fleet.machines[host].packets = 0;

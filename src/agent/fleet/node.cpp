@@ -127,13 +127,14 @@ void Node::tick(Time now) {
   give_up_missing_vms(now);
   tell_of_adrift_vms(now);
   for (const Endpoint& host : awaited_) {
-    if (!are_few() && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
+    if (!takes_all_ && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
   }
   retransmit(now);
   meet(now);
   started_ = std::min(started_, now);
   if (!is_overloaded()) {
-    if (due(next_sync_, now - started_ < kJoining ? kTick : kBetweenSyncs, now) && unmet_.empty())
+    if (due(next_sync_, takes_all_ && now - started_ < kJoining ? kTick : kBetweenSyncs, now) &&
+        unmet_.empty())
       sync_with_any(now);
     call_roll(due(next_roll_call_, kHeartbeat, now), now);
   }

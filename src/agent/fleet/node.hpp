@@ -144,7 +144,6 @@ class Node {
   [[nodiscard]] bool is_overloaded() const { return membership_.overload.is_on(); }
 
  private:
-  static constexpr size_t kFewHosts = 16;
   static constexpr int kDirectTries = 2;    // after them, copies also go through another host
   static constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 
@@ -211,8 +210,8 @@ class Node {
   void take_roster(const Message& roster);
   void meet(Time now);
   void note_growth();
-  // They can afford to send things twice, against loss.
-  [[nodiscard]] bool are_few() const { return peers_.size() + unmet_.size() <= kFewHosts; }
+  // The hosts of a large fleet are meeting. Late answers then mean busy agents, which repeats make busier.
+  [[nodiscard]] bool is_forming() const { return !takes_all_ && last_tick_ - last_growth_ < kJoining; }
   // True if it has asked for records.
   bool take_update(const Incoming& update, OtherHost& peer, Time now);
   void answer_inquiry(const Incoming& inquiry, Time now);

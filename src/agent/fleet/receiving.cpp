@@ -23,7 +23,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   const bool is_unknown = !peers_.contains(from);
   OtherHost& sender = peer(from);
   sender.is_met = true;
-  if (is_unknown && !are_few()) membership_.set_greeted(from, now + kLongestQueue);
+  if (is_unknown && !takes_all_) membership_.set_greeted(from, now + kLongestQueue);
   const PeerLink::Admission admission = sender.link.admit(*message);
   if (through) sender.bridge = through;
   if (admission == PeerLink::Admission::kRepeated) {
@@ -64,8 +64,11 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   catch_up(from, now);
   if (admission != PeerLink::Admission::kNewSession) return;
   remind_of_adrift_vms(from, now);
-  if (greeted_.erase(from) != 0) meet(now);
-  if (sender.seed && (are_few() || unmet_.empty())) send(DatagramKind::kSync, from, now);
+  // After a slow answer, the next greetings wait for a tick.
+  if (const auto greeting = greeted_.extract(from);
+      greeting && (takes_all_ || now - greeting.mapped() < kPromptGreeting))
+    meet(now);
+  if (sender.seed && (takes_all_ || unmet_.empty())) send(DatagramKind::kSync, from, now);
   // The host has changed its port. Its kernel would answer the pings for the old one for ever.
   while (const auto former = other_port_of(from)) forget(*former, now);
 }
@@ -100,8 +103,8 @@ void Node::begin_session(const Message& first, OtherHost& peer, Time now) {
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
   peer.heeds_pauses = peer.link.takes_requests();
-  // Its answer shows that it trusts this session too.
-  peer.answer_due |= are_few() || !peer.heeds_pauses || first.your_session != session_;
+  // Its answer shows that it trusts this session too. Only a small fleet can afford to ask for that twice.
+  peer.answer_due |= takes_all_ || !peer.heeds_pauses || first.your_session != session_;
   awaited_.erase(host);
   membership_.note_session(host, now);
   first.follows ? void(takers_of_all_.erase(host)) : void(takers_of_all_.insert(host));
@@ -162,7 +165,7 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
       if (take_update(incoming, peer, now) && can_send && behind_.contains(message.from)) return;
       break;
     case kHail:
-      if (!are_few() && can_send && peer.answer_due) return;
+      if (!takes_all_ && can_send && peer.answer_due) return;
       break;
   }
   send(DatagramKind::kAnswer, message.from, now, {}, incoming.through);
@@ -176,7 +179,7 @@ void Node::take_roster(const Message& roster) {
   if (!unmet_.empty()) note_growth();
   // This host may have missed every alarm about one that the sender cannot reach. But while a large fleet
   // forms, the sender has yet to meet most of them.
-  if (roster.hosts.empty() || (!are_few() && last_tick_ - last_growth_ < kJoining)) return;
+  if (roster.hosts.empty() || is_forming()) return;
   for (auto next = roster.after == 0 ? peers_.begin() : peers_.lower_bound(roster.hosts.front());
        next != peers_.end() && (roster.through == 0 || next->first < roster.hosts.back()); ++next) {
     if (next->first != roster.from && !std::ranges::binary_search(roster.hosts, next->first))

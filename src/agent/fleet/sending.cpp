@@ -14,7 +14,8 @@ constexpr size_t kTicksToTryAll = 2;      // as bridges, in a large fleet
 // Further changes wait for the next tick, so that a burst of them reaches a large fleet in full datagrams.
 constexpr size_t kSmallUpdatesATick = 2048;
 constexpr uint64_t kThinning = 8;
-// Among few hosts. News waits behind a backlog, and each part that is lost holds it up for a tick.
+constexpr size_t kFewHosts = 16;  // whose backlogs a host can take all at once
+// In so small a fleet. News waits behind a backlog, and each part that is lost holds it up for a tick.
 constexpr int kCopiesOfBacklog = 3;
 constexpr size_t kLatestLookedAt = 32;  // items, for fresh deaths
 constexpr size_t kManyAwaited = 128;
@@ -43,7 +44,7 @@ void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endp
   if (!state.link.established()) return send(DatagramKind::kHail, host, now, {}, through);
   Message update{.after = state.acknowledged};
   fill_update(update, as_reader(host), now);
-  const int copies = are_few() && has_backlog(host) ? kCopiesOfBacklog : 1;
+  const int copies = peers_.size() <= kFewHosts && has_backlog(host) ? kCopiesOfBacklog : 1;
   for (int made = 0; made < copies; ++made) send(DatagramKind::kUpdate, host, now, update, through);
 }
 
@@ -106,10 +107,12 @@ void Node::retransmit(Time now) {
     // is anything repeated steadily to very many hosts, unless it tells of a fresh death.
     const std::vector<Outbox::Item> latest = outbox_.latest(as_reader(host), kRecordsPerMessage);
     const auto is_fresh_death = [&](const Outbox::Item& item) { return now - item.died < kErrorDue; };
-    const bool is_bulk = has_backlog(host) || (awaited_.size() > kManyAwaited && !latest.empty() &&
-                                               std::ranges::none_of(latest, is_fresh_death));
+    const bool can_wait = is_forming() && latest.empty();
+    const bool is_bulk =
+        can_wait || has_backlog(host) ||
+        (awaited_.size() > kManyAwaited && !latest.empty() && std::ranges::none_of(latest, is_fresh_death));
     const int waited = ++peers_.at(host).stuck;
-    if (is_bulk && !are_few() && tries <= kEagerRetries &&
+    if (is_bulk && peers_.size() > kFewHosts && tries <= kEagerRetries &&
         (waited > kEagerRetries ? waited % kLazyRetryTicks != 0
                                 : waited <= kDirectTries || !std::has_single_bit<unsigned>(waited)))
       continue;
@@ -129,7 +132,7 @@ void Node::retransmit(Time now) {
     if (tries >= kDirectTries) membership_.admit(host);
     send_lacking(host, now, bridge_to(host, now));
     // If its kernel answers, only its agent is at fault.
-    if (tries > kDirectTries && now - peers_.at(host).echoed > kHeldUp &&
+    if (!can_wait && tries > kDirectTries && now - peers_.at(host).echoed > kHeldUp &&
         (is_news || !membership_.has_many_doubts() || membership_.last_heard(host) > now - kHeldUp))
       stuck.push_back({host, effects_.datagrams.back().bytes});
   }
@@ -175,7 +178,8 @@ void Node::call_roll(bool is_due, Time now) {
   std::vector<Endpoint> hosts = membership_.observed();
   const size_t mute = std::erase_if(hosts, [&](const Endpoint& host) { return membership_.is_mute(host); });
   const size_t earlier = std::exchange(mute_observed_, mute);
-  if (mute >= Membership::kObservers && earlier < Membership::kObservers && !membership_.has_many_doubts()) {
+  if (mute >= Membership::kObservers && earlier < Membership::kObservers && !membership_.has_many_doubts() &&
+      !is_forming()) {
     hosts = membership_.reachable();
     for (const Endpoint& host : hosts) membership_.admit(host);
   } else if (mute <= earlier || membership_.has_many_doubts()) {
@@ -209,7 +213,7 @@ void Node::inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now
 // Each part begins with the last host of the one before, so that no host falls between two. A host that finds
 // its seed slow asks again and again, which must not make it slower.
 void Node::send_roster(const Endpoint& to, Time now) {
-  if (now < peers_.at(to).next_roster) return;
+  if (!takes_all_ && now < peers_.at(to).next_roster) return;
   std::vector<Endpoint> hosts = membership_.reachable();
   peers_.at(to).next_roster = now + kTick / 2 * (hosts.size() / kHostsPerMessage);
   std::ranges::sort(hosts);

@@ -77,9 +77,10 @@ inline constexpr Time kSettling = 100ms;
 // A hypervisor's process at the source ends as the VM arrives elsewhere. If no host has announced the VM
 // after this long, its old host gives it up for dead.
 inline constexpr Time kDepartureGrace = 500ms;
-inline constexpr Time kCatchingUp = 500ms;  // after a partition, until the records are up to date
-inline constexpr Time kBetweenSyncs = 1s;   // between two comparisons of rosters
-inline constexpr Time kJoining = 2s;        // a new agent syncs at each tick for so long, in case of loss
+inline constexpr Time kCatchingUp = 500ms;     // after a partition, until the records are up to date
+inline constexpr Time kBetweenSyncs = 1s;      // between two comparisons of rosters
+inline constexpr Time kJoining = 2s;           // a new agent syncs at each tick for so long, in case of loss
+inline constexpr Time kPromptGreeting = 10ms;  // a slower answer has waited for a link or a core
 // A new agent looks into the changes of owner that are younger.
 inline constexpr Time kLongestChallenging = 3min;
 inline constexpr Time kGapMemory = 30s;   // after missed news, a new address may have had an earlier owner
