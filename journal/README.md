@@ -28,6 +28,7 @@ These entries replace what the older ones below say on the same subjects.
 | Chance in tests | [The guest's](late-pairing-in-tests.md), [the agent's](agent-tests-that-failed-by-chance.md), [the emulated](emulated-tests-that-failed-by-chance.md), [the heavy](heavy-tests-margins.md), [the short chaos run](chance-in-the-short-chaos-run.md) |
 | Landing it | [The tests that refused it](tests-that-refused-0.5.0.md), [what it promises beyond 0.4.0](promises-beyond-0.4.0.md), [a record of clients' calls](record-before-the-fixes.md), [a second](changed-tests-0.5.0-second-check.md), [a third](changed-tests-0.5.0-third-check.md) and [a fourth check of changed tests](changed-tests-0.5.0-fourth-check.md), [the last check](changed-tests-0.5.0-fifth-check.md), [runs for four races](runs-for-four-fixed-races.md), [the last record](record-after-the-fixes.md), [a socket that `ss --kill` missed](second-errors-missed-socket.md), [what the bug fixes cost](cost-of-the-bug-fixes.md) |
 | Not finished | [Pairing at birth and keepers](alternatives/unfinished/README.md) |
+| Not finished | [Pairing at birth and a watchdog for Go](alternatives/unfinished/README.md) |
 | The release | [The figures of 0.5.0](figures-of-0.5.0.md), [its promises](promises-of-0.5.0.md) |
 | Earlier results | [The figures of 0.3.0 and 0.4.0](figures-of-earlier-releases.md), [the soaks of 0.4.0](soaks-of-0.4.0.md) |
 

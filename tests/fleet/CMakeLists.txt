@@ -12,6 +12,11 @@ foreach(shard RANGE 3)
   set_tests_properties(fleet_protocol.${shard} PROPERTIES
     TIMEOUT 900 COST 900 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
 endforeach()
+# The tests that have more than eight hosts, once more with agents that follow addresses.
+add_test(NAME fleet_following_protocol
+         COMMAND fleet_test --gtest_random_seed=1
+                 --gtest_filter=Alarms.*:Observers.*:SharedLinks.*:PartialCut.*:LargeFleet.*:Stalls.*:SecondFault.*:Sizes/Fleet.*/2)
+set_tests_properties(fleet_following_protocol PROPERTIES TIMEOUT 900 ENVIRONMENT FLEET_FOLLOWS=1)
 
 add_executable(fleet_schedules schedules.cpp)
 target_link_libraries(fleet_schedules PRIVATE fleet_simulation)
@@ -29,6 +34,8 @@ set_quiet(fleet_large)
 add_pytest(fleet_crashes test_crashes.py TIMEOUT 400)
 # Its 2 s start before the lab cuts a link, which other labs can hold up, and the demo takes the same two cores.
 set_quiet_links(fleet_crashes)
+add_pytest(fleet_following test_following.py TIMEOUT 400)
+set_quiet_links(fleet_following)
 add_pytest(fleet_networks test_networks.py TIMEOUT 400)
 add_pytest(fleet_operations test_operations.py TIMEOUT 400 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(fleet_upgrade test_mixed_fleet.py TIMEOUT 1500
