@@ -56,7 +56,7 @@ def cost(what, crowd, action):
     memory = int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{worker}/status").read_text())[1]) / 1024
     cores = (nanoseconds_used(worker) - used) / seconds / 1e9
     rate = (packets() - before) / seconds + BEING_PINGED
-    print(f"{what}: {seconds:.1f} s, {rate:.0f} packets a second, {cores:.4f} cores, {memory:.0f} MiB", flush=True)
+    print(f"{what}: {seconds:.1f} s, {rate:.0f} packets a second, {cores:.4f} cores, {memory:.0f} MiB")
 
 
 def at_rate(rate, action):
@@ -97,13 +97,16 @@ def main(hosts, vms):
         act(lab, "crash", vm), act(lab, "start", vm)
         start_client(vm)
 
-    def churn():
+    def look_up():
         """A host answers as many lookups as it makes."""
+        crowd.tell(f"follow {any_vm() // vms} 172.16.{any_vm() % 256}.1")
+
+    def churn():
         rates = {
             lambda: crowd.tell(f"replace {any_vm()}"): hosts * vms / LIFETIME,
             replace_peer: vms * PEERS / LIFETIME,
             replace_own: vms / LIFETIME,
-            lambda: crowd.tell(f"follow {any_vm() // vms} 172.16.{any_vm() % 256}.1"): 2 * vms * PEERS / LIFETIME,
+            look_up: 2 * vms * PEERS / LIFETIME,
         }
         list(pool.map(at_rate, rates.values(), rates))
 

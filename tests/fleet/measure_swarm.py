@@ -130,7 +130,7 @@ def main(hosts, more_settings, folder, stack):
     def verdicts(judges):
         lines = [(host, line) for host in judges for line in open(folder / f"{host}.log")]
         events = [(host, json.loads(line)) for host, line in lines if "host_silent" in line]
-        return [(host, each["peer"], datetime.fromisoformat(each["time"]).timestamp()) for host, each in events]
+        return [(host, one["peer"], datetime.fromisoformat(one["time"]).timestamp()) for host, one in events]
 
     def crash_the_last():
         last, lost = hosts - 1, f"{address_of(hosts - 1)}:7946"

@@ -1,4 +1,4 @@
-"""Real agents that follow addresses, as those of a large fleet do. Four of them are no home of a given one."""
+"""Real agents that follow addresses, as those of a large fleet do. Each address has eight homes."""
 
 from harness import wait_until
 from partners import Partner, act, fleets, serve

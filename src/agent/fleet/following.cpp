@@ -146,7 +146,7 @@ void Node::make_lookups(Time now) {
       const Lookup& lookup = kLookups.at(std::min(state.lookups++, kLookups.size() - 1));
       std::vector<Endpoint> homes = homes_.of(key.address);
       std::erase(homes, self_.endpoint);
-      std::ranges::stable_partition(homes, [&](const Endpoint& home) {
+      std::stable_partition(homes.begin(), homes.end(), [&](const Endpoint& home) {
         return !membership_.is_mute(home) && !membership_.failing(home);
       });
       homes.resize(std::min(homes.size(), lookup.homes));

@@ -16,7 +16,8 @@ size_t Homes::first_from(uint64_t place) const {
 
 void Homes::set(const Endpoint& host, State state) {
   const uint64_t place = place_of(host.address);
-  const auto [first, end] = std::ranges::equal_range(ring_, place, {}, &Home::place);
+  const auto first = std::ranges::lower_bound(ring_, place, {}, &Home::place);
+  const auto end = std::ranges::upper_bound(ring_, place, {}, &Home::place);
   auto found = std::ranges::find(first, end, host, &Home::host);
   if (found == end) found = ring_.insert(end, {place, host, false});
   found->works = state == State::kWorking;
