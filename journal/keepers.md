@@ -124,7 +124,12 @@ One play of a seed says little. So each was played again with the same faults, a
 
 Without the rule that a VM's answers vouch for its host, 1705 has no false reset in 10 plays. But by reasoning, errors would then wait 10 s whenever some host's agent is cut off. It is within the manual's limit on unannounced VMs.
 
-FINAL_SCHEDULES
+| Schedules with `--lives`, from seed 1000 | Before | Whole directory | Following |
+|---|---|---|---|
+| 600 of 24 hosts | 2 break a promise | 3 | 1 |
+| 6,000 of 3 hosts | 14 | 15 | |
+
+Only seeds 5559 and 6330 of 3 hosts have false resets, and neither is traced. The second had one before. The first had one in 489 of 1,000 plays before, and in 469 now.
 
 ## What following loses
 
