@@ -117,12 +117,14 @@ One play of a seed says little. So each was played again with the same faults, a
 | Seed, with `--lives 24` | Before | Whole directory | Following | Cause |
 |---|---|---|---|---|
 | 1103 | 10 of 100 | 5 of 100 | 1 of 30 | The judge was cut off. A VM's last packets from before that were sighted late, and counted as a host that was coming back, which held all verdicts for 1.4 s. They no longer count |
-| 1181 | 23 of 100 | 1 of 100 | 0 of 30 | Behind a cut in one direction, a question took the bridge only while an update was unacknowledged. It now does while probes go unanswered too. Without that it was 43 of 100 |
+| 1181 | 23 of 100 | 1 of 100 | 0 of 30 | Behind a cut in one direction, a question took the bridge only while an update was unacknowledged. It now does while probes go unanswered too. Without that it was 43 of 100. The same rule for every datagram kept the storm of `SharedLinks` going |
 | 1179 | 0 of 30 | 0 of 30 | 8 of 30 | As a cut of five hosts heals, their doubts end over several rounds. The judge takes that for an overload, and waits 1.5 s. Why that happens only with following is not known. Three changes to the signs of overload did not help |
 | 1354 | 5 of 30 | 5 of 30 | 15 of 30 | Two partial cuts and 20% loss. By reasoning, news of the next owner must go to its homes, the last owner's host and then the follower |
 | 1705 | 30 of 30 | 30 of 30 | 30 of 30 | The only false resets. A VM lands unannounced on a host behind a queue. Another VM of that host has died, the news waits in that queue, and its address has an unannounced next owner elsewhere. That one's answers to pings vouch for the host, which then seems to have no queue |
 
 Without the rule that a VM's answers vouch for its host, 1705 has no false reset in 10 plays. But by reasoning, errors would then wait 10 s whenever some host's agent is cut off. It is within the manual's limit on unannounced VMs.
+
+These ran with that wider rule for bridges.
 
 | Schedules with `--lives`, from seed 1000 | Before | Whole directory | Following |
 |---|---|---|---|

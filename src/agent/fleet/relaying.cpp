@@ -81,9 +81,13 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       if (std::ranges::count(dead, known) == 0) dead.push_back(known);
     }
     send_records(dead, host, now);
+    // Behind a cut in one direction that host is still heard, and only the probes show it.
+    const std::optional<Endpoint>& last_bridge = peers_.at(host).bridge;
+    const auto through =
+        last_bridge && membership_.is_unanswered(host, now) ? last_bridge : bridge_to(host, now);
     for (size_t start = 0; start < all.size(); start += kQueriesPerMessage) {
       const auto part = std::span(all).subspan(start, std::min(kQueriesPerMessage, all.size() - start));
-      send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, bridge_to(host, now));
+      send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, through);
     }
   }
 }

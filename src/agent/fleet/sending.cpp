@@ -142,8 +142,7 @@ void Node::retransmit(Time now) {
 // The host through which to send copies to one that does not answer directly.
 std::optional<Endpoint> Node::bridge_to(const Endpoint& host, Time now) const {
   const OtherHost& state = peers_.at(host);
-  const bool is_stuck =
-      (state.unanswered > 0 || membership_.is_unanswered(host, now)) && now - state.echoed > kHeldUp;
+  const bool is_stuck = state.unanswered > 0 && now - state.echoed > kHeldUp;
   const std::optional<Endpoint> witness = membership_.bridge_to(host);
   return state.bridge && (is_stuck || witness) ? state.bridge : witness;
 }
