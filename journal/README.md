@@ -18,7 +18,7 @@ These entries replace what the older ones below say on the same subjects.
 | Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md) |
 | Changing hands | [The recall](recall.md), [its model](recall-model.md), [the agent's part](the-agents-recall.md), [its tests](recall-tests.md), [its tests of holders](recall-tests-of-hands.md), [its tests of sockets](recall-tests-of-sockets.md), [an independent check](an-independent-check-of-the-recall.md), [Counting references](counting-references.md), [rings beside an idle child](beside-an-idle-child.md), [their resets](resets-beside-an-idle-child.md), [the pages of a fork](pages-of-a-fork.md) |
 | Migration | [Moving by CRIU](moving-by-criu.md), [resets through a dump](resets-through-a-dump.md), [rousing a sleeper unnoticed](rousing-unnoticed.md), [VMs with kernels of their own](real-vms.md), [chaos by CRIU](chaos-by-criu.md), [libvirt's domains](libvirt.md) |
-| The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md), [patience](patience.md), [the witness](the-witness.md), [keepers](keepers.md) |
+| The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md), [patience](patience.md), [the witness](the-witness.md), [keepers](keepers.md), [its test by a stranger](testing-the-keepers.md) |
 | Speed | [Cheap when cold](cheap-when-cold.md), [What the recall costs](cost-of-the-recall.md), [large files](large-files.md), [forks and many threads](costs-of-forks-and-threads.md), [Measuring what users run](measuring-what-users-run.md), [a short wait for the reader](waiting-for-the-reader.md), [homes for threaded processes](homes-for-threaded-processes.md), [threads that poll beside a pipe](pollers-beside-a-pipe.md), [the cost of a blocking thread](cost-of-a-blocking-thread.md), [Go on one thread](go-on-one-thread.md), [Go that fans out](go-that-fans-out.md), [the figures after these](figures-after-homes-and-solos.md), [one look for all Go programs](one-look-for-the-host.md), [threads born at home](threads-born-at-home.md), [the figures after those](figures-after-vigils.md), [streams on one core](streams-on-one-core.md), [what short connections still cost](what-short-connections-still-cost.md), [the figures before 0.5.0](figures-before-0.5.0.md), [trials of placement](placement-trials.md), [one rule for placement](one-rule-for-placement.md), [each goal's profile and bound](goals-and-bounds.md), [a cold start and sockmap by default](honest-defaults.md) |
 | Placement | [One rule](one-rule-for-placement.md), [the square-root rule](the-square-root-rule.md), [a watchdog for Go](a-watchdog-for-go.md) |
 | The operator's tools | [Capture by a tap in the guest](capture.md), [a measured trial](trial.md) |
