@@ -1,6 +1,6 @@
 # An agent whose cost follows its own host
 
-**In a fleet of more than 256 hosts, an agent knows only the addresses that it has, follows or is a home of.** Smaller fleets keep the whole directory. Most goals are still missed: see [the table](#the-goals).
+**In a fleet of more than 256 hosts, an agent knows only the addresses that it has, follows or is a home of.** Smaller fleets keep the whole directory. Most goals are still missed: see [the table](#the-goals). [A tester](testing-the-keepers.md) found no broken promise with up to 30 real agents.
 
 ## The problem
 
