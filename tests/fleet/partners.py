@@ -16,15 +16,20 @@ def serve(lab, vm):
     return lab.serve(vm, PORT, PYTHON, PARTNER, "serve", PORT)
 
 
+def ends_on_rings(lab):
+    rows = [line.split() for line in lab.cli("ss").stdout.splitlines()]
+    return {(row[2], row[3]) for row in rows if row[4:5] == ["shm"]}
+
+
 class Partner:
     def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False, on_rings=False):
         self.way, self.plain = way, plain
         command = (PYTHON, PARTNER, way, lab.addr(server, ipv6) if server.startswith("vm") else server, PORT)
-        paired = lab.totals()["shm_connections"] if on_rings else 0
+        earlier = ends_on_rings(lab) if on_rings else set()
         self.process = lab.start(vm, *command, plain=plain, stdin=subprocess.PIPE)
         self.process.wait_for_output("connected")
         if on_rings:
-            wait_until(lambda: lab.totals()["shm_connections"] > paired, "the connection to be paired")
+            wait_until(lambda: ends_on_rings(lab) - earlier, "the connection to be paired")
             lab.wait_for_ring_traffic()
         print(file=self.process.stdin, flush=True)
         self.process.wait_for_output("ready")

@@ -37,18 +37,19 @@ def freeze_once_logged(lab, host, event):
 
 
 def every_way(lab, vm, server, on_rings=False):
-    ways = ("read", "write", "poll", "epoll", "idle")
-    partners = [Partner(lab, vm, server, way, on_rings=on_rings) for way in ways]
+    partners = [Partner(lab, vm, server, way, on_rings=on_rings) for way in ("read", "poll", "epoll")]
     partners.append(Partner(lab, vm, server, ipv6=True, on_rings=on_rings))
-    return partners + [Partner(lab, vm, server, plain=True)]
+    partners.append(Partner(lab, vm, server, plain=True))
+    assert not on_rings or lab.totals()["shm_connections"] == 4
+    # These leave bytes unread, which are soon recalled. So they come last, and each checks its own rings.
+    return partners + [Partner(lab, vm, server, way, on_rings=on_rings) for way in ("idle", "write")]
 
 
 def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
     serve(lab, "vm0")
     serve(lab, "vm1")
-    partners = every_way(lab, "vm1", "vm0", on_rings=True) + every_way(lab, "vm2", "vm0")
-    assert lab.totals()["shm_connections"] == 6
     bystander = Partner(lab, "vm2", "vm1", "again")
+    partners = every_way(lab, "vm2", "vm0") + every_way(lab, "vm1", "vm0", on_rings=True)
     crashed = act(lab, "crash", "vm0")
     for partner in partners:
         partner.assert_failed(crashed)
