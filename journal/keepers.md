@@ -1,10 +1,10 @@
 # An agent whose cost follows its own host
 
-**This is a design. None of it is built,** and the goals for 1,000 real and 5,000 simulated hosts are not met.
+**In a fleet of more than 256 hosts, an agent knows only the addresses that it has, follows or is a home of.** Smaller fleets keep the whole directory. Most goals are still missed: see [the table](#the-goals). [A tester](testing-the-keepers.md) found no broken promise with up to 30 real agents.
 
 ## The problem
 
-Every agent holds a record of every VM and a session with every host, and each change goes to all.
+Every agent held a record of every VM, and each change went to all.
 
 | Cost for each agent | Measured | Reasoned for 5,000 hosts |
 |---|---|---|
@@ -13,44 +13,151 @@ Every agent holds a record of every VM and a session with every host, and each c
 | Its restart | 6,900 packets at 100 hosts | Over 200,000 |
 | A cold start | 390 agents on four cores had not formed after 214 s | |
 
-A prototype of 182 lines left each host's addresses with its eight observers, its *keepers*. Among 5,000 simulated hosts it idled at 176 packets a second, and gave all verdicts on a dead host in 1.45 s.
-It had no tenants, signatures, changing roster, migrations or queues.
+## The options
 
-## What the prototype gets wrong
+The second and third were not built.
 
-It sends each VM's death to every host, five times. The target replaces 917 VMs a second among 5,000 hosts of 110, and every container's end counts as a death. That is at least 917 packets a second for each agent, against a goal of 400.
-Batches do not help, since each host has one death in 5 s. Nor does [the witness](the-witness.md) take that load, as it leaves out containers, QEMU and aborted sockets. So a death must go only to those whom it concerns.
-
-## The design
-
-**An address has a home.** A hash of the tenant and the address picks three hosts on the ring. The owner's host registers the address there. A host that has connections to an address subscribes there, and learns its owner.
-From then on it subscribes at the owner's host, which sends it that VM's departure, death and next owner. The homes are needed only to find an owner, and to tell of a next owner when the last one's host is dead.
-
-With 20 peers for each of 110 VMs, a host follows 2,200 addresses whatever the fleet's size, and is home to 330. In the target's churn, four of the followed addresses die each second, and as many are new.
-That is some 40 packets a second with acknowledgements, on top of the 185 that the probes take. At 200 bytes an entry it is about 1 MiB. These figures are reasoned.
-
-| Part | Becomes |
+| Option | Why not |
 |---|---|
-| `Directory` | Stays, with its versions and its rules for a next owner, but holds only the addresses that this host owns, follows or is home to. The log for each pair of hosts becomes a list of subscribers for each address |
-| `Census` | Already finds each VM's peers. It must then run every 0.5 s for a VM whose counters have moved, and not only after news. That cost must be measured first |
-| A connection younger than its subscription | The dead VM's record stays at its homes for an hour, so a late subscription gets the death as its answer |
-| A host's death | Its keepers hold its list of subscribers in place of its addresses, and tell those. Each then asks its own connections, as now |
-| A death in mid-migration | The source tells its subscribers that the VM is missing, as now. The target registers at the homes and tells the source, and either passes that on |
-| Containers with the default tenant | Their addresses repeat, so they subscribe to the address under every tenant, and to the host that has it |
-| `PeerLink` | Goes. A datagram carries its sender's boot, and a record its version, so a replay changes nothing. Only an answer that repeats a fresh nonce is a sign of life |
-| The roster | 18 bytes a host, exchanged with the ring's neighbours by digest. A new host is greeted by its keepers alone |
-| Alarms, witnesses and `many_doubts.cpp` | Keepers ask each other and the subscribers, and nobody asks the whole fleet. One budget of packets covers all that is sent, so overload only stretches time |
+| Keepers: a host leaves its addresses with its observers, who tell all when it dies | A prototype of 182 lines idled at 176 packets a second among 5,000. But it sends each VM's death to every host, which is 917 a second |
+| Flood a hash of each changed address in batches, and fetch records on demand | It needs no steady census. But its cost still follows the fleet, and a flood must cross several hops within 0.4 s under loss |
+| Follow an address only at its homes | A cut rack loses its homes, though both ends of a connection are inside it |
+| Follow it at its owner's host, and find that through its homes, in any fleet of more than eight | Following costs 175 to 195 packets a second, a census and [some errors' time](#what-following-loses). The whole directory costs 0.73 packets for each host of 110 VMs, so it is cheaper up to about 250 |
+| **The same above 256 hosts** | Chosen. `fleet.directory_hosts` moves that limit |
 
-## What it would lose
+## What is built
 
-- A host whose eight keepers die with it has nobody to tell its subscribers. Each subscriber must therefore renew its subscriptions, and doubt a host that does not answer. That error comes after the period of renewal, and not in 2 s.
-- A third host's traffic no longer vouches for a host whose agent is cut off, unless that third host is a keeper or a subscriber.
-- `vm arrive` without `--tenant` reads the directory at once. It would have to ask the address's homes.
+`homes.hpp`, `outbox.hpp`, `following.cpp` and `publishing.cpp` in `src/agent/fleet` each begin with their rules.
 
-## The order of work
+- Each datagram says whether its sender takes all or follows, so there is one protocol with two kinds of reader. An agent of 0.5.0 takes all. An agent changes only once, to following, and its peers then start over with it.
+- A hash gives each address eight *homes*. A census every 0.4 s finds each VM's peers. The host *follows* each at its owner's host, under a lease of 30 minutes. It asks the homes while it has no record, or the owner's host cannot tell.
+- A VM in transit may land anywhere. So departures, checkpoints and arrivals still go to every host, as do pauses and retirements.
+- `fleet retire`, and an arrival whose run is not on record, ask every host once. The command gets the answer "busy" meanwhile, which every client already repeats. That replaced a rule by which each host gave up a retired host's VMs.
+- A new agent is told of its own VMs by their homes and followers, who also follow them again. So no list of followers is stored, and the files' formats are unchanged.
+- A host's records are a sample of the fleet's addresses. A peer that is near none of them gets one lookup at two homes, for 4 packets in place of 16. Such peers have their own turns and their own cap in each VM.
+  A list of prefixes would spare all four, but a prefix that went missing would hide crashes.
 
-1. Measure a steady census on a host with 50,000 connections. If it takes over 0.01 cores, note the peers at the handshake instead.
-2. Give the simulation churn, and counts of packets and bytes for each agent.
-3. Send changes only to subscribers, with today's sessions. The referee and the kept schedules must stay as clean as they are.
-4. Send alarms only to keepers and subscribers. Then drop the sessions, and delete the relaying through third hosts that the subscriptions no longer need.
-5. Give the datagrams new kinds. An old agent must see a new host as one with no VMs, which costs late errors and no reset.
+## The goals
+
+| Goal | Result |
+|---|---|
+| 1,000 real agents form within 10 s | **Not shown.** See [Forming](#forming) |
+| Those in churn, a restart of all and a cut, with every error in 2 s | **Not measured.** The simulation has [up to 1,000 hosts](#figures) |
+| One agent among 5,000: 400 packets a second, 0.02 cores, 32 MiB | **444 packets and 0.069 cores,** in 16 MiB. Idle, it takes 182 and 0.017 |
+| 6,500 lines | **11,300,** against 10,500 before. See [The rules for single connections](#the-rules-for-single-connections) |
+
+## Forming
+
+`measure_swarm.py 1000` starts real agents with one seed and no VMs. It ran three times on each of two builds, on 32 cores. **None formed within 30 s.** The seed gave no status by then.
+
+| Build | Packets for each host |
+|---|---|
+| With the whole directory | 22,000 and 28,000. One run hung |
+| With following, a greeting of four packets in place of seven, and no probes of the hosts that a roster lacks | 23,000 to 32,000 |
+
+We had blamed those probes, and the seed's rosters. That was not enough. [A model of shared cores](alternatives/shared-cores.patch) then showed such a storm in the simulation. It gives each agent a turn of 3 ms, and charges 15 µs for each datagram sent or read.
+The greetings fill every core, so answers take over a tick. A late agent then counts as mute. That brings repeats at each tick, copies through up to half of the fleet, and a roll call of all hosts. The seed gets one turn like any other, and its backlog never ends.
+
+| 400 hosts on 5 modelled cores | All reach all |
+|---|---|
+| As in the second row above | 222 after 11 s, and falling into overload |
+| After an answer of over 10 ms, the next greetings wait for a tick | 398 after 12 s |
+| While hosts keep coming: fewer repeats, no roll call of all, and one sync a second | All after 4 s |
+| Both | All after 4 s, with a third less backlog at the seed |
+
+Both are built, and what holds no news takes no bridge meanwhile. In the model 1,000 hosts then form in 6 s on 32 cores, and in 7 s on 20, and each sends about 2,200 datagrams. **Real agents have not run with that.**
+
+**Every agent still greets every host.** We did not build sessions on demand, for these reasons.
+
+- With 110 VMs of 20 random peers, a host needs 89% of 1,000 hosts as partners and 58% as homes, which is 95% together. At 5,000 it is 46%. Only a host with few VMs would gain much.
+- The greeting is also how the fleet learns of a new host, and how followers learn of a new agent. Each would need a mechanism of its own, and every first alarm would wait for a handshake.
+- One real agent greeted 5,000 stand-ins in 0.4 s.
+
+The short greeting was also tried in fleets of 18 to 256. It did not end the storm of `Overloads.AgentsThatStartTogetherKeepEveryConnection`, so they greet as before.
+
+A question is left for many machines: do 1,000 agents that share no cores stay calm through a restart of all and a cut into halves?
+
+## Figures
+
+`measure_crowd.py 5000 110` has one real agent with 110 VMs among stand-ins. Each VM has 20 real connections to their addresses. In the churn its own VMs and their peers are replaced too, and each peer's address is used again at once.
+It ran once on 8 cores of a machine whose other cores were busy. The figures are the whole worker's, and packets count in both directions.
+
+| | Packets a second | Cores | MiB |
+|---|---|---|---|
+| Idle | 182 | 0.017 | 13 |
+| Churn | 444 | 0.069 | 16 |
+
+With no connections the churn had taken 0.016 cores. So the miss is the cost of this host's own connections, and not of the fleet's size. A second run had a profile.
+
+| Share of the worker's time | Idle | Churn |
+|---|---|---|
+| The checks' schedule, which reads 110 VMs' `/proc/net/snmp` every 0.4 s | 52% | 22% |
+| The fleet's thread, with the kernel's delivery of what it sends | 40% | 35% |
+| Listings, sweeps and the admission of VMs | 0 | 40% |
+
+No function took over 5% in the churn, and switches between threads took 13%. A census cannot be rarer than every 0.5 s and keep the 2 s. Only news of each handshake from the kernel could replace it.
+
+`fleet_measure HOSTS VMS` simulates every host. These are single runs of an earlier commit, in which all followed.
+
+| Fleet | Event | Packets a second | Slowest error |
+|---|---|---|---|
+| 64 and 250 hosts of 110 VMs | Churn | 359 and 379 | 0.22 s |
+| 100, 200 and 1,000 of 10 | Churn | 198, 199 and 202 | |
+| 250 of 110 | A host crashes | 2,235 in the worst second, and 382 in the third | 1.42 s |
+| 250 of 110 | All agents restart | 12,382, and 453 in the tenth | 1.35 s |
+| 1,000 of 10 | All agents restart | 12,147, and 208 in the tenth | 1.33 s |
+| 100 of 10 | A cut into halves | 1,756, and 259 in the tenth | 0.20 s, within a half |
+
+None had a false reset, a late error or more verdicts than were due. 5,000 simulated hosts need 25 million sessions, and that run was stopped after 17 minutes.
+
+## The schedules that broke a promise
+
+One play of a seed says little. So each was played again with the same faults, and other losses and clocks. The cells count the plays that broke a promise.
+
+| Seed, with `--lives 24` | Before | Whole directory | Following | Cause |
+|---|---|---|---|---|
+| 1103 | 10 of 100 | 5 of 100 | 1 of 30 | The judge was cut off. A VM's last packets from before that were sighted late, and counted as a host that was coming back, which held all verdicts for 1.4 s. They no longer count |
+| 1181 | 23 of 100 | 1 of 100 | 0 of 30 | Behind a cut in one direction, a question took the bridge only while an update was unacknowledged. It now does while probes go unanswered too. Without that it was 43 of 100. The same rule for every datagram kept the storm of `SharedLinks` going |
+| 1179 | 0 of 30 | 0 of 30 | 8 of 30 | As a cut of five hosts heals, their doubts end over several rounds. The judge takes that for an overload, and waits 1.5 s. Why that happens only with following is not known. Three changes to the signs of overload did not help |
+| 1354 | 5 of 30 | 5 of 30 | 15 of 30 | Two partial cuts and 20% loss. By reasoning, news of the next owner must go to its homes, the last owner's host and then the follower |
+| 1705 | 30 of 30 | 30 of 30 | 30 of 30 | The only false resets. A VM lands unannounced on a host behind a queue. Another VM of that host has died, the news waits in that queue, and its address has an unannounced next owner elsewhere. That one's answers to pings vouch for the host, which then seems to have no queue |
+
+Without the rule that a VM's answers vouch for its host, 1705 has no false reset in 10 plays. But by reasoning, errors would then wait 10 s whenever some host's agent is cut off. It is within the manual's limit on unannounced VMs.
+
+These ran with that wider rule for bridges.
+
+| Schedules with `--lives`, from seed 1000 | Before | Whole directory | Following |
+|---|---|---|---|
+| 600 of 24 hosts | 2 break a promise | 3 | 1 |
+| 6,000 of 3 hosts | 14 | 15 | |
+
+Only seeds 5559 and 6330 of 3 hosts have false resets, and neither is traced. The second had one before. The first had one in 489 of 1,000 plays before, and in 469 now.
+
+## What following loses
+
+- A host that is cut off within 0.5 s of its first connection to an address cannot tell a dead VM from a paused outsider. The error comes when the cut ends. Only a whole directory avoids that. `following_test.cpp` keeps it as an expected failure.
+- Errors are late more often in schedules like 1179 and 1354.
+- After a rack's death, `Overloads.ARacksDeathThatCausesOneGivesItsErrors` wants under 300 packets at the busiest host in one second. That swings between 264 and 306 in both kinds of fleet, and with following the test's second has 300 or more. So only fleets with the whole directory run it.
+
+## The rules for single connections
+
+We looked for one rule to replace the others: ask each socket in doubt for 1.1 s, and reset the silent ones. Six rules of `check/sweep.cpp` were switched off to come near that, over 2,000 schedules of 3 hosts with `--lives`.
+
+| Off | Missed deaths | Late errors |
+|---|---|---|
+| None | 0 | 24 |
+| All six, and the quick reset at a vacant address | 15 | 34 |
+| The sockets that were there at a death | 2 | 28 |
+| The word of the peer's agent | 12 | 17 |
+| Strangers; the sample after a partition; the look at the link; the dead VM's remains | 0 each | 21 to 24 |
+
+So two of them cannot go. The other four were each written for a fault of real kernels, links or outsiders that these schedules hardly play. We found no mechanism that covers those too, and deleted none.
+
+## Wrong guesses
+
+- We planned that keepers hold each host's list of followers. It is not needed while alarms go to every host, which costs each a few packets for each failure and keeps any third host as a witness.
+- A follower at first followed each next owner too. Not doing so took 50 hosts from 366 packets to 351. Ending leases at a death then took 397 at 200 hosts to 379 at 250.
+- Records that a judge fetched to check a sighting were passed on as news, at about 500 packets a second in a host's crash.
+- `Overloads.OneThatAShortCutStartsEndsWithNoVerdict` failed, and we blamed the lookups. But the old code had false verdicts with seven seeds of eight, and the test has the eighth.
+  They came in the last rounds before the agents knew themselves overloaded. Verdicts among many doubts now wait while doubts turn out wrong or two witnesses are overloaded. With following, that left two seeds of 16, and no reset.
+- We took the late schedules for the price of following. Two of the four were as late with the whole directory.

@@ -1,9 +1,9 @@
 find_package(GTest REQUIRED)
 
-add_library(fleet_simulation STATIC referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
+add_library(fleet_simulation STATIC churn.cpp referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet)
 
-add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp
+add_executable(fleet_test alarm_test.cpp backlog_test.cpp census_test.cpp counters_test.cpp directory_test.cpp evidence_test.cpp following_test.cpp held_lock_test.cpp lookalikes_test.cpp membership_test.cpp missing_test.cpp
                overload_test.cpp patience_test.cpp protocol_test.cpp restart_test.cpp restarted_judge_test.cpp second_faults_test.cpp store_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
 target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gmock GTest::gtest_main)
 # In shards, which run side by side. With a sanitizer all of them together take five minutes.
@@ -12,6 +12,11 @@ foreach(shard RANGE 3)
   set_tests_properties(fleet_protocol.${shard} PROPERTIES
     TIMEOUT 900 COST 900 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
 endforeach()
+# The tests that have more than eight hosts, once more with agents that follow addresses.
+add_test(NAME fleet_following_protocol
+         COMMAND fleet_test --gtest_random_seed=1
+                 --gtest_filter=Alarms.*:Observers.*:SharedLinks.*:PartialCut.*:LargeFleet.*:Stalls.*:SecondFault.*:Sizes/Fleet.*/2)
+set_tests_properties(fleet_following_protocol PROPERTIES TIMEOUT 900 ENVIRONMENT FLEET_FOLLOWS=1)
 
 add_executable(fleet_schedules schedules.cpp)
 target_link_libraries(fleet_schedules PRIVATE fleet_simulation)
@@ -29,6 +34,8 @@ set_quiet(fleet_large)
 add_pytest(fleet_crashes test_crashes.py TIMEOUT 400)
 # Its 2 s start before the lab cuts a link, which other labs can hold up, and the demo takes the same two cores.
 set_quiet_links(fleet_crashes)
+add_pytest(fleet_following test_following.py TIMEOUT 400)
+set_quiet_links(fleet_following)
 add_pytest(fleet_networks test_networks.py TIMEOUT 400)
 add_pytest(fleet_operations test_operations.py TIMEOUT 400 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(fleet_upgrade test_mixed_fleet.py TIMEOUT 1500

@@ -15,7 +15,7 @@ constexpr Time kPromise = 2s;
 
 class Observers : public testing::Test {
  protected:
-  Observers() { fleet.run(Time(seed % 200)); }
+  Observers() { fleet.run(lookup + Time(seed % 200)); }
   void TearDown() override {
     if (HasFailure()) std::cerr << "seed " << seed << '\n';
   }
@@ -58,6 +58,7 @@ class Observers : public testing::Test {
     constexpr size_t kMover = kHosts - 1;
     const size_t kept = fleet.connect(judge, kMover);
     const size_t run = fleet.run_of(kMover);
+    fleet.run(lookup);
     pause(1min);
     freeze();
     fleet.lose_in_transit(kMover, kMover);
@@ -72,6 +73,8 @@ class Observers : public testing::Test {
   }
 
   const uint64_t seed = test_seed();
+  // following_test.cpp has the connections that are younger.
+  const Time lookup = Simulation::usual_directory_hosts < kHosts ? kCensus + kHeartbeat : 0ms;
   Simulation fleet{kHosts, 1, seed, {.note_condemned = false}};
   const size_t socket = fleet.connect(kJudge, kVictim);
 };

@@ -20,6 +20,7 @@ size_t Simulation::start_unregistered_vm(size_t vm, size_t host) {
   const size_t run = runs.size();
   runs.push_back({{{key(vm)}, random_(), {static_cast<int32_t>(run + 1), 0}}, host});
   owners_[key(vm).address] = run;
+  runs_at_.emplace(key(vm).address, run);
   return run;
 }
 
@@ -78,6 +79,8 @@ size_t Simulation::connect(size_t client_vm, size_t server_vm, Traffic traffic) 
   for (const size_t vm : {client_vm, server_vm}) {
     runs[run_of(vm)].sockets.push_back(sockets.size());
     sockets.push_back({run_of(vm), traffic, now});
+    auto& registered = machines[runs[run_of(vm)].host].vms;
+    if (registered.contains(key(vm))) registered.at(key(vm)).counted = kNever;
   }
   if (traffic == Traffic::kConnecting) sockets.back().ended = now;
   if (traffic == Traffic::kBusy || sockets.back().is_bulk()) {
@@ -101,11 +104,7 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   runs[run].is_outsider = false;
   Registration vm{run, node.welcome(resident, arrival, local)};
   vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kWaitForReview));
-  if (arrival == Arrival::kNew) {
-    vm.planner.suspect_all(local);
-  } else {
-    for (const AddressKey& peer : node.unsettled_addresses(local)) vm.planner.suspect(peer.address, local);
-  }
+  if (arrival == Arrival::kNew) vm.planner.suspect_all(local);
   machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
   schedule_sweep(host, resident.keys[0]);
 }
@@ -124,16 +123,49 @@ void Simulation::note_end(size_t host, size_t run) {
 // census.
 void Simulation::suspect(size_t host, const std::set<AddressKey>& peers, Time made_from) {
   if (sockets.empty()) return;
-  for (auto& [key, vm] : machines[host].vms) {
-    for (const size_t socket : runs[vm.run].sockets) {
-      const AddressKey& peer = runs[sockets[socket ^ 1].run].resident.keys[0];
-      if (sockets[socket].open() && sockets[socket].made >= made_from && peers.contains(peer))
-        vm.planner.suspect(peer.address, now + machines[host].clock);
+  std::set<AddressKey> concerned;
+  for (const AddressKey& peer : peers) {
+    for (auto [next, end] = runs_at_.equal_range(peer.address); next != end; ++next) {
+      for (const size_t far : runs[next->second].sockets) {
+        const TcpEnd& own = sockets[far ^ 1];
+        const auto vm = machines[host].vms.find(runs[own.run].resident.keys[0]);
+        if (vm == machines[host].vms.end() || vm->second.run != own.run || !own.open() ||
+            own.made < made_from)
+          continue;
+        vm->second.planner.suspect(peer.address, now + machines[host].clock);
+        concerned.insert(vm->first);
+      }
     }
-    schedule_sweep(host, key);
   }
+  for (const AddressKey& vm : concerned) schedule_sweep(host, vm);
   if (made_from == kNever)
-    at(now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); });
+    at(
+        now + kSocketRest, [this, host, peers, news = now] { suspect(host, peers, news); }, host);
+}
+
+// As with a Sweeper, a VM is counted if it has made a connection, and once a minute.
+void Simulation::take_census(size_t host) {
+  Machine& machine = machines[host];
+  if (!machine.working()) return;
+  std::vector<std::pair<AddressKey, uint64_t>> peers;  // each with its partner
+  for (auto& [key, vm] : machine.vms) {
+    if (now - vm.counted < 1min) continue;
+    vm.counted = now;
+    for (const size_t socket : runs[vm.run].sockets) {
+      if (sockets[socket].open() && sockets[socket].traffic != Traffic::kDatagrams)
+        peers.emplace_back(runs[sockets[socket ^ 1].run].resident.keys[0], runs[vm.run].resident.incarnation);
+    }
+  }
+  if (options_.note_condemned &&
+      (machine.followed_vms != owners_.size() || now - machine.all_followed >= 1min)) {
+    machine.followed_vms = owners_.size();
+    machine.all_followed = now;
+    for (const auto& [address, run] : owners_) peers.emplace_back(AddressKey{0, address}, run);
+  }
+  if (peers.empty()) return;
+  step(host, [&](Node& node, Time local) {
+    for (const auto& [peer, partner] : peers) node.follow(peer, local, partner);
+  });
 }
 
 void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
@@ -143,7 +175,8 @@ void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
   const Time due = std::max(now + 1ms, found->second.planner.next_sweep() - machine.clock);
   if (due >= found->second.sweep_at) return;
   found->second.sweep_at = due;
-  at(due, [this, host, vm] { sweep(host, vm); });
+  at(
+      due, [this, host, vm] { sweep(host, vm); }, host);
 }
 
 void Simulation::sweep(size_t host, const AddressKey& vm) {
@@ -177,6 +210,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
         !is_idle && (!runs[sockets[socket ^ 1].run].alive() || now - sockets[socket].heard > kTalkEvery);
   }
   Node& node = *machine.agent;
+  const size_t followed = node.followed();
   const auto consult = [&](const Address& peer, Time heard) {
     return node.consult({0, peer}, heard, local_vm(registration), local);
   };
@@ -196,7 +230,8 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
   const LocalVm asker = local_vm(registration);
-  if (!queries.empty()) step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
+  if (!queries.empty() || node.followed() != followed)
+    step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
   schedule_sweep(host, vm);
 }
 
@@ -245,12 +280,15 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
   const size_t to_host = runs[owners_.at(to)].host;
   const auto time = arrival(runs[from_run].host, to_host);
   if (!time) return;
-  at(*time, [this, from_run, to, to_host, deliver = std::move(deliver)] {
-    const size_t owner = owners_.at(to);
-    if (!runs[owner].audible() || runs[owner].host != to_host) return;
-    overhear(from_run, owner);
-    deliver(owner);
-  });
+  at(
+      *time,
+      [this, from_run, to, to_host, deliver = std::move(deliver)] {
+        const size_t owner = owners_.at(to);
+        if (!runs[owner].audible() || runs[owner].host != to_host) return;
+        overhear(from_run, owner);
+        deliver(owner);
+      },
+      to_host);
 }
 
 void Simulation::overhear(size_t from_run, size_t to_run, bool is_stray) {

@@ -52,7 +52,7 @@ void Simulation::run(Time span) {
     now = std::max(now, due.key());
     if (machines.size() > kLargeFleet)
       std::ranges::stable_sort(due.mapped(), {}, [](const auto& event) { return event.first; });
-    if (machines.size() > kLargeFleet && is_booting_) share_out(due.mapped());
+    if (machines.size() > kLargeFleet && (is_booting_ || options_.has_threads)) share_out(due.mapped());
     for (const auto& [host, action] : due.mapped()) action();
   }
   now = end;
@@ -102,8 +102,9 @@ void Simulation::restart_agent(size_t host, bool with_files) {
   std::vector<Endpoint> seeds;
   for (size_t seed = 0; seed < std::min<size_t>(3, machines.size()); ++seed)
     seeds.push_back(machines[seed].host.endpoint);
-  machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
+  machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience, options_.directory_hosts);
   machine.echo_replies.clear();
+  machine.all_followed = kNever;
   machine.overhears_until = machine.overhears_strays_until = kNever;
   machine.tick_at = kForever;
   step(host, [&](Node& node, Time local) {
@@ -123,6 +124,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
       machine.vms.at(key).departed = vm.departed;
       if (vm.departed) node.depart(runs[vm.run].resident, local);
     }
+    suspect(host, node.unsettled_addresses(local));
     for (const AddressRecord& record : node.departures()) {
       if (!machine.vms.contains(record.key)) node.process_ended(record, local);
     }
@@ -244,10 +246,10 @@ void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
 void Simulation::step(size_t host, const Action& action) {
   Machine& machine = machines[host];
   if (!machine.working()) return;
-  const auto start = options_.measure_work ? processor_time() : 0ns;
+  const auto start = measures_work ? processor_time() : 0ns;
   action(*machine.agent, now + machine.clock);
   Node::Effects effects = machine.agent->take_effects(now + machine.clock);
-  if (options_.measure_work) machine.work += processor_time() - start;
+  if (measures_work) machine.work += processor_time() - start;
   take_effects(host, std::move(effects));
 }
 
@@ -272,8 +274,12 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
   for (const SocketQuery& query : effects.queries)
-    at(now + 1ms, [this, host, query] { take_query(host, query); });
+    at(
+        now + 1ms, [this, host, query] { take_query(host, query); }, host);
   schedule_tick(host);
+  if (effects.wants_census)
+    at(
+        now + 1ms, [this, host] { take_census(host); }, host);
   // An agent that is reminded of a VM watches its process.
   for (const AddressRecord& record : effects.changes.records) {
     if (record.host != machine.host || record.fate != VmFate::kRunning) continue;
@@ -283,7 +289,8 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   if (effects.changes.suspect.empty() && !effects.suspect_all) return;
   suspect(host, effects.changes.suspect);
   for (auto& [key, vm] : machine.vms) {
-    if (effects.suspect_all) vm.planner.suspect_all(now + machine.clock);
+    if (!effects.suspect_all) break;
+    vm.planner.suspect_all(now + machine.clock);
     schedule_sweep(host, key);
   }
   if (options_.note_condemned) note_condemned(host, std::move(effects.changes.suspect));

@@ -1,9 +1,11 @@
 // Real fleet::Nodes and SweepPlanners, with their real datagrams, on a simulated network and clock.
 //
 // simulation.cpp has the hosts, their agents and the network. simulated_vms.cpp has the VMs, and as much of
-// TCP as crash detection depends on.
+// TCP as crash detection depends on. With FLEET_FOLLOWS in the environment, a fleet of more than eight hosts
+// follows addresses, as one of more than kDirectoryHosts does.
 #pragma once
 
+#include <cstdlib>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -27,6 +29,7 @@ class Simulation {
     std::map<Address, Time> ping_answers{};
     std::map<Address, Time> ping_questions{};
     Time last_sweep{};
+    Time counted = kNever;  // by a census, if it has made no connection since
   };
 
   // What an agent leaves on its disk.
@@ -59,6 +62,8 @@ class Simulation {
     size_t packets = 0;  // sent and received
     std::chrono::nanoseconds work{};
     Time tick_at = kForever;
+    size_t followed_vms = 0;  // for note_condemned
+    Time all_followed = kNever;
     Time overhears_until = kNever;
     Time overhears_strays_until = kNever;
     Time sent_until{};  // a queue keeps its order, also as it drains
@@ -122,11 +127,15 @@ class Simulation {
     std::map<size_t, std::chrono::nanoseconds> busy_until{};
   };
 
+  static inline const size_t usual_directory_hosts =
+      std::getenv("FLEET_FOLLOWS") != nullptr ? Homes::kCount : kDirectoryHosts;
+
   struct Options {
     bool clocks_differ = false;
     bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
-    bool measure_work = false;
+    bool has_threads = false;    // after the boot too, for a large fleet with no loss, racks or taps
     Patience patience{};
+    size_t directory_hosts = usual_directory_hosts;
   };
 
   // Returns once every host has had the time to learn of every VM. VM n * hosts + h starts on host h.
@@ -179,6 +188,7 @@ class Simulation {
   std::function<bool(size_t from, size_t to)> cut;
   Racks racks;
   bool icmp_filtered = false;
+  bool measures_work = false;
   std::function<void(const Node::Datagram&, const Endpoint& source)> tap;
   std::function<void(size_t socket, size_t judge)> on_reset;      // by an agent
   std::function<void(size_t listener, size_t speaker)> on_heard;  // by a working agent
@@ -211,6 +221,7 @@ class Simulation {
   void register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local);
   void note_end(size_t host, size_t run);
   void suspect(size_t host, const std::set<AddressKey>& peers, Time made_from = kNever);
+  void take_census(size_t host);
   void schedule_sweep(size_t host, const AddressKey& vm);
   void sweep(size_t host, const AddressKey& vm);
   [[nodiscard]] LocalVm local_vm(const Registration& vm) const;
@@ -234,6 +245,7 @@ class Simulation {
   size_t booted_ = 0;
   bool is_booting_ = true;
   std::map<Address, size_t> owners_;  // the latest run at each address
+  std::multimap<Address, size_t> runs_at_;
 };
 
 }  // namespace nearwire::fleet

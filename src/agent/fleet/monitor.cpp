@@ -17,7 +17,6 @@ namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
 constexpr int kNiceness = -20;
-constexpr Time kLongestSilencing = 1500ms;  // the supervisor gives a silent worker 2.2 s
 
 uint64_t random_number() {
   uint64_t number = 0;
@@ -41,7 +40,8 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
     : identity_(settings),
       gone_(std::move(gone)),
       folder_(state_folder),
-      node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
+      node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience,
+            settings.directory_hosts),
       strangers_(node_, identity_.self, hash_of(settings.own_tenant)),
       store_(state_folder, identity_.self.boot) {
   if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
@@ -104,8 +104,17 @@ void CrashMonitor::announce_pause(Time length) {
 
 void CrashMonitor::retire(const Address& host) {
   const std::lock_guard lock(mutex_);
+  ask_all_about({host});
   node_.retire(host, steady_now());
   commit();
+}
+
+void CrashMonitor::ask_all_about(const std::vector<Address>& addresses) {
+  bool have_answered = true;
+  for (const Address& address : addresses) have_answered &= node_.has_asked_all_about(address, steady_now());
+  if (have_answered) return;
+  commit();
+  throw StillAsking("the agent is still asking the other hosts");
 }
 
 void CrashMonitor::flush() {
@@ -164,6 +173,7 @@ void CrashMonitor::commit() {
   for (const Endpoint& host : effects.echoes) transport_->echo(host, steady_now());
   sweeper_.suspect(strangers_.with_aliases(effects.changes.suspect));
   if (effects.suspect_all) sweeper_.suspect_all();
+  if (effects.wants_census) sweeper_.take_census();
   std::vector<SocketQuery> of_dead;
   for (const SocketQuery& query : effects.queries) {
     if (query.state == SocketQuery::State::kAskedOfDead && has_resumed_) {
@@ -271,7 +281,10 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   if (identity_.alone) note_heard_alone(peer, heard);
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.
   const bool is_covered = !vm.is_host && strangers_.covers(peer);
+  const size_t followed = node_.followed();
+  if (is_covered) node_.follow({kEveryTenant, peer.address}, steady_now(), vm.resident.incarnation, true);
   Ruling own = is_covered ? Ruling() : node_.consult(peer, heard, vm, steady_now());
+  if (node_.followed() != followed) relay(name, {});  // so that its lookup leaves
   if (own.presumption == Presumption::kLost && own.rests_on_asking && steady_now() < vm.reconnected_by)
     own.presumption = Presumption::kInDoubt;
   if (!is_covered && (vm.is_host || !strangers_.may_have_succeeded(peer, steady_now()))) return own;
@@ -286,7 +299,7 @@ void CrashMonitor::relay(const std::string& name, std::vector<SocketQuery> queri
     const std::lock_guard lock(mutex_);
     const auto found = vms_.find(name);
     const LocalVm* const vm = found == vms_.end() ? nullptr : &found->second;
-    node_.relay(vm, strangers_.addressed(queries, vm != nullptr && vm->departed), steady_now());
+    node_.relay(vm, strangers_.addressed(queries, vm != nullptr && vm->departed, steady_now()), steady_now());
     commit();
   });
 }

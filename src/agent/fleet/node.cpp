@@ -5,17 +5,6 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kCatchingUp = 500ms;         // after a partition, until the records are up to date
-constexpr Time kSync = 1s;                  // between two comparisons of rosters
-constexpr Time kJoining = 2s;               // a new agent syncs at each tick for so long, in case of loss
-constexpr Time kForgetting = 1min;          // in which all records are searched for those that are too old
-constexpr Time kLongestChallenging = 3min;  // a new agent looks into the changes of owner that are younger
-constexpr Time kGapMemory = 30s;            // after missed news, a new address may have had an earlier owner
-constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing that follows each sign of life
-// Between two looks at the connections to a silent host.
-constexpr Time kLeastRevisit = 1s;
-constexpr Time kMostRevisit = 1min;
-
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
   next = now + period - kTick / 2;
@@ -25,12 +14,13 @@ bool due(Time& next, Time period, Time now) {
 }  // namespace
 
 Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
-           Patience patience)
+           Patience patience, size_t directory_hosts)
     : self_(self),
       secret_(secret),
       patience_(patience),
+      directory_hosts_(directory_hosts),
       random_(random),
-      session_(random_() | 1),
+      session_(random_() << 3 | 4),
       directory_(self),
       membership_(self.endpoint) {
   set_seeds(seeds);
@@ -44,9 +34,15 @@ void Node::learn(const AddressRecord& record, Time now) {
   directory_.merge(record, now);
   if (!is_news) return;
   if (record.key.tenant == kHostsTenant) return learn_of_host(record, now);
-  if (membership_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
+  const bool is_change = known != nullptr || takes_all_ || now - record.since < kLongestQueue;
+  if (is_change && membership_.is_out_of_reach(record.host.endpoint))
+    indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   if (known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0)
+    effects_.changes.suspect.insert(record.key);
+  // So may one whose owner is younger than the connection for which it has been looked up.
+  if (const Follow* wish = known == nullptr && !takes_all_ ? following(record) : nullptr;
+      wish != nullptr && (wish->is_for_a_sweep || now - record.since < kShortCut))
     effects_.changes.suspect.insert(record.key);
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
     if (const auto silence = membership_.silence_of(displaced->host.endpoint))
@@ -108,6 +104,7 @@ void Node::tick(Time now) {
   last_tick_due_ = std::clamp(tick_due_, now - kTick / 2, now);
   last_tick_ = now;
   small_updates_ = 0;
+  lookups_made_ = {};
   weigh_sightings(now);
   Membership::ProbeRound round = membership_.tick(now);
   if (now < seeking_until_) seek(now);
@@ -129,29 +126,40 @@ void Node::tick(Time now) {
   if (now >= next_revisit_) revisit_silent_hosts(now);
   give_up_missing_vms(now);
   tell_of_adrift_vms(now);
+  for (const Endpoint& host : awaited_) {
+    if (!takes_all_ && !std::exchange(peers_.at(host).is_met, true)) unmet_.emplace(host, host);
+  }
   retransmit(now);
   meet(now);
   started_ = std::min(started_, now);
   if (!is_overloaded()) {
-    if (due(next_sync_, now - started_ < kJoining ? kTick : kSync, now) && unmet_.empty()) sync_with_any(now);
+    if (due(next_sync_, takes_all_ && now - started_ < kJoining ? kTick : kBetweenSyncs, now) &&
+        unmet_.empty())
+      sync_with_any(now);
     call_roll(due(next_roll_call_, kHeartbeat, now), now);
   }
-  if (due(next_forgetting_, kSync, now)) forget_old(now);
+  if (due(next_forgetting_, kBetweenSyncs, now)) forget_old(now);
+  if (due(next_renewal_, kForgetting, now)) renew_follows(now);
+  effects_.wants_census |= !takes_all_ && due(next_census_, kCensus, now);
 }
 
 // Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
 // has old records to forget.
 Time Node::next_tick() const {
   const bool calm = last_tick_ >= seeking_until_ && awaited_.empty() && !has_missing_vm_ &&
-                    adrift_heard_.empty() && membership_.calm();
+                    adrift_heard_.empty() &&
+                    (lookups_[0].empty() || lookups_[0].begin()->first > last_tick_) && membership_.calm();
   const Time rest = !calm ? kTick : peers_.empty() ? kForgetting : kHeartbeat;
   return std::max(last_tick_due_ + rest, last_tick_ + kTick / 2);
 }
 
 Node::Effects Node::take_effects(Time now) {
-  if (std::exchange(announced_, directory_.log_end()) != directory_.log_end()) {
+  publish(now);
+  make_lookups(now);
+  if (std::exchange(has_public_news_, false)) {
     for (const auto& [host, unused] : peers_) catch_up(host, now);
   }
+  for (const Endpoint& host : std::exchange(behind_, {})) catch_up(host, now);
   tick_due_ = next_tick();
   Directory::Changes changes = directory_.take_changes();
   changes.suspect.merge(effects_.changes.suspect);
@@ -192,8 +200,9 @@ void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     directory_.note_silent(host, membership_.silence_of(host)->began, now);
-    if (membership_.would_observe(host)) directory_.adopt(host);
+    if (state.as_home == Homes::State::kWorking) set_home(host, Homes::State::kAway, now);
   }
+  for (const Endpoint& host : hosts) directory_.adopt(host, std::bind_front(&Node::keeps_for, this, host));
   group_silences(hosts);
 }
 
@@ -243,12 +252,14 @@ void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& 
 }
 
 void Node::forget_old(Time now) {
-  directory_.drop_old(now - kMemory, kForgetting / kSync);
+  std::erase_if(asked_of_all_, [&](const auto& entry) { return now - entry.second > kErrorDue; });
+  directory_.drop_old(now - kMemory, kForgetting / kBetweenSyncs,
+                      [&](const Directory::Dossier& known) { return is_needed(known, now); });
   for (const Endpoint& host : membership_.unheard_since(now - patience_.with_several - kMemory)) {
     directory_.drop_host(host);
     OtherHost& state = peers_.at(host);
     state.received = 0;
-    if (!state.seed) forget(host);
+    if (!state.seed) forget(host, now);
   }
 }
 

@@ -10,9 +10,6 @@ namespace {
 
 using State = SocketQuery::State;
 
-// After so long, the last packets of a dead VM may be mixed with the first of a next owner.
-constexpr Time kPromptSilencing = 250ms;
-
 }  // namespace
 
 // A VM that has left is no longer its host's to speak for.
@@ -26,6 +23,10 @@ bool LocalVm::is_addressed(const SocketQuery& query) const {
 void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
+    if (query.state == State::kConnected) {
+      if (vm != nullptr) follow({query.tenant, query.flow.remote.address}, now, vm->resident.incarnation);
+      continue;
+    }
     if (query.is_about_remains()) {
       query.host = self_.endpoint;
       if (follow_up_on_remains(query, now) && membership_.is_reachable(query.host))
@@ -80,9 +81,13 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       if (std::ranges::count(dead, known) == 0) dead.push_back(known);
     }
     send_records(dead, host, now);
+    // Behind a cut in one direction that host is still heard, and only the probes show it.
+    const std::optional<Endpoint>& last_bridge = peers_.at(host).bridge;
+    const auto through =
+        last_bridge && membership_.is_unanswered(host, now) ? last_bridge : bridge_to(host, now);
     for (size_t start = 0; start < all.size(); start += kQueriesPerMessage) {
       const auto part = std::span(all).subspan(start, std::min(kQueriesPerMessage, all.size() - start));
-      send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, bridge_to(host, now));
+      send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, through);
     }
   }
 }

@@ -11,9 +11,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// How long a host answers for a VM that has left it, if no other announces the arrival.
-constexpr Time kUnclaimed = 60s;
-
 std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
   std::vector<AddressKey> keys;
   keys.reserve(vm.addresses.size());
@@ -66,6 +63,8 @@ void CrashMonitor::add(const MonitoredVm& vm, Arrival arrival, bool departed, Ti
   const Time left_by = departure_of(vm, node_.directory());
   if (vm.forward) {
     sweeper_.add(vm.name, {tenant, resident.keys, vm.forward});
+    if (arrival == Arrival::kRestored)
+      vm.forward({.are_all_suspect = true});  // so that its peers are followed
   } else {
     sweeper_.add(vm.name, tenant, vm.netns, resident.keys);
     overhearer_.add(vm.name, vm.netns);
@@ -359,7 +358,7 @@ bool CrashMonitor::has_departed_owner(const MonitoredVm& vm) const {
   });
 }
 
-std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) const {
+std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) {
   const std::lock_guard lock(mutex_);
   std::set<uint64_t> tenants;
   for (const Address& address : vm.addresses) {
@@ -368,6 +367,7 @@ std::set<uint64_t> CrashMonitor::tenants_of_run(const MonitoredVm& vm) const {
         tenants.insert(known->record.key.tenant);
     }
   }
+  if (tenants.empty()) ask_all_about(vm.addresses);
   return tenants;
 }
 

@@ -7,9 +7,6 @@
 namespace nearwire::fleet {
 namespace {
 
-// A doubt lasts for an hour, but a peer that has answered for this long is somebody else.
-constexpr Time kLongestDoubt = 10s;
-
 // The last at that address, if a host saw it. One with no version was presumed, or came after the news of a
 // next owner.
 const AddressRecord* witnessed_death(const Directory::Dossier& vm) {
@@ -122,10 +119,18 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
   return worst;
 }
 
-std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, bool has_departed) {
+std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, bool has_departed,
+                                              Time now) {
   std::vector<SocketQuery> all;
   std::map<Address, std::set<Endpoint>> hosts_by_peer;
   for (const SocketQuery& query : queries) {
+    if (query.state == SocketQuery::State::kConnected && query.tenant == own_tenant_) {
+      const AddressKey peer{own_tenant_, query.flow.remote.address};
+      if (covers(peer) ||
+          (may_have_succeeded(peer, now) && now > node_.directory().find(peer)->since + kShortCut))
+        all.emplace_back(query).tenant = kEveryTenant;
+      continue;
+    }
     if (query.state != SocketQuery::State::kAskedOfDead) {
       all.push_back(query);
       continue;

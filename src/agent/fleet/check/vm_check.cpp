@@ -14,10 +14,6 @@ namespace {
 
 using State = SocketQuery::State;
 
-constexpr Time kLongestRetryDelay = 10s;  // after sweeps that failed
-// Questions that took this long to send are given as long for their answers.
-constexpr Time kSlowSending = kTick / 2;
-
 bool is_same_file(int one, int other) {
   std::array<struct stat, 2> files{};
   base::check(fstat(one, &files.at(0)) | fstat(other, &files.at(1)), "cannot compare two namespaces");
@@ -199,6 +195,13 @@ void VmCheck::relay_remains(State remains) const {
   if (!context_->relay) return;
   for (const AddressKey& key : keys_)
     context_->relay(name_, {{.state = remains, .tenant = key.tenant, .flow = {{}, {key.address, 0}}}});
+}
+
+void VmCheck::report_peers(const std::set<Address>& peers) const {
+  std::vector<SocketQuery> words;
+  words.reserve(peers.size());
+  for (const Address& peer : peers) words.push_back({.state = State::kConnected, .flow = {{}, {peer, 0}}});
+  context_->pass_on(name_, tenant_, std::move(words));
 }
 
 void VmCheck::tell_of_remains(State remains) const {
