@@ -1,7 +1,7 @@
 # Rings from a connection's birth
 
-The tickets and the claim are built, with a channel for each pair of processes. Desks and families are not.
-[Where it stands](#where-it-stands) has the figures, the tests and the work that is left.
+This entry is about the tickets and the claim, with a channel for each pair of processes. [Short connections](short-connections.md) and [the independent test](testing-the-claims.md) have their own.
+[Where it stands](#where-it-stands) has the first build's figures, the tests and the work that is left.
 
 ## The problem
 
@@ -167,7 +167,7 @@ So `src` has not shrunk yet.
 
 ### Figures
 
-**No goal of issue 56 is met.** Each figure is one round from a cold start, on eight cores of a machine whose other 24 were overloaded, so none is firm.
+**The first build met no goal of issue 56.** Each figure is one round from a cold start, on eight cores of a machine whose other 24 were overloaded, so none is firm.
 A gain is requests per CPU-second over TCP's in the same run. "Before" is the recall with offers and levels.
 
 | `nearwire bench` | Claims | Before | Socket map | Other figures of the claims |
@@ -194,14 +194,16 @@ A socket's first twelve calls also take the slow path now.
 
 ### Tests
 
-The first run of the whole suite by claims had 11 failures in 1,134 tests, beside two of a stale build, and the emulated tests added three.
+The first run of the whole suite by claims had 11 failures in 1,134 tests, beside two of a stale build, and the emulated tests added seven.
 
 | Cause | Tests | What was done |
 |---|---|---|
 | A wrong result | `rerouting.here`, with a helper on an unusual port | [Mended](#making-it-safe) |
 | A peer with no guest never signs, so its partner kept counting calls | `instructions.calls`, and two scripts of idle loops | Such a connection is offered in the end |
-| An idle connection returns at its next use, and no longer unprompted | `migration.reunion`, `new_hosts_firewall_drops_the_answer`, and three scripts of CRIU's backups | They use the connection first. Nothing promises rings to a connection that carries nothing |
-| The test waited for an offer, or for the probe that came with one | `isolation`, `agent_networks`, `agent_memory`, `probe_interrupts_hand_back` | Mock guests withdraw their names. Tests of offers have labs with no tickets. A new rogue scribbles on claimed channels |
+| An idle connection returns at its next use, and no longer unprompted | `migration.reunion`, `new_hosts_firewall_drops_the_answer`, and five scripts of CRIU's backups and restores | They use the connection first. Nothing promises rings to a connection that carries nothing |
+| The test waited for an offer, or for the probe that came with one | `isolation`, `agent_networks`, `agent_memory`, `probe_interrupts_hand_back` | Mock guests do not sign, and so have no tickets. Two tests of offers have labs with none. A new rogue scribbles on claimed channels |
+| The test's reader could keep up with a writer that its tracer slowed | `StoppedWrite.LeavesAResetToAChildForkedEarlier`, emulated | It waits as [its sibling](bugs/stopped_write_needs_no_second_step.md) does. The cause is from reading, and was not reproduced |
+| Not traced | `checkpoint_after_upgrade_is_refused`, once | No agent answered within 5 s of a reload, under emulation on an overloaded machine. It passed the next time |
 
 About 300 scripts start their agents outside a lab, and so passed by offers alone. The runner now gives every script tickets, and the containers' tests give their agents a cgroup.
 The tests of levels, paces and quiet connections went with their code.
@@ -214,7 +216,6 @@ An early run of `dense` had 11 failed requests against TCP's 2, during a deploy.
 |---|---|---|
 | Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
 | Restores | `agent/local/{restored,packing}.*` | A restored connection, or one that is older than the programs, is offered, and gets its rings as before. To claim, the agent would write its first numbers and its bond into its storage. That was not built: it needs the offer's proof anyway, and saves one pairing for each migration |
-| Short connections | `guest/socket/{leaving,rerouting,offers}.cpp`, `guest/link/sleep.cpp` | Mend the two losses above, or keep blocking sockets on TCP for longer. A close rings the peer's bell, and its FIN then wakes the peer again. One ticket could replace the ten calls that prove TCP empty. A server that forks for each connection now pays for a channel from the sixth call, which the levels used to prevent |
 | Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
 | The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*` | None is safe yet. Offers serve QEMU, restores, sockets that have changed hands, hosts with conntrack helpers and hosts that refuse the programs |
 | The forecast | `src/assess` | It still counts a brief connection as gaining only from 60 messages on, which was measured with offers |
