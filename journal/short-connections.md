@@ -86,12 +86,29 @@ At a lower rate it waits for 64 calls, from the 33rd child on. A child inherits 
 | A ticket for each proof that TCP is empty | With the programs attached, a ticket costs as much as two or three of the calls that it replaces, and guests under QEMU still need those |
 | The holders' counts in the ticket | Guests under QEMU still need the agent's count, so it would delete nothing |
 
+## Where it stands
+
+All of these now stay on TCP. "Levels" is the recall without claims, in the same round. "At first" is from earlier rounds.
+
+| Server | At first | Now | Levels | p99 over TCP's, now and with levels |
+|---|---|---|---|---|
+| 1 to 20 requests, preforked | 0.52 to 0.56 | 0.90 | 0.94 | 1.13, 1.11 |
+| The same, forking for each | | 0.79 | 0.80 | 1.35, 1.36 |
+| The same, passing descriptors | | 0.91 | 0.95 | 1.21, 1.21 |
+| The same, with an `exec` for each | | 0.62 | 0.62 | 1.62, 1.67 |
+| One request, nginx | | 0.95 | 0.96 | 1.14, 0.99 |
+| One request, preforked | 0.80 | 0.92 | 0.96 | 1.24, 1.15 |
+
+Two other rounds of the last row gave 0.87 against 0.92, and 0.97 against 0.93. So claims are probably still up to 4% behind, and the goal of 0.98 is missed.
+In a profile of that row the two programs' hooks are 1.3% of the samples, though no socket is signed. We have not found the rest.
+The forking server's child makes 28 system calls either way, and 30 page faults against 29.
+
 ## What it costs
 
 - A process that makes both many brief connections and a few lasting ones has the agent pair the lasting ones.
 - A server that forks less often pays for a channel for each child that makes 64 calls, however soon that child then ends.
 - A local dialler that has not signed no longer spoils a forged entry with its numbers. It is as a remote one always was.
-- The goal of 1.2 is met only by event loops, and only from about 10 requests. Blocking threads stay on TCP below 20.
+- The goal of 1.2 is met only by event loops, from a mean somewhere between 5 requests and 15. Blocking threads stay on TCP below 20, which is an estimate from the costs above.
 
 ## A hang of `migration.full_rings`
 
