@@ -214,15 +214,18 @@ def test_a_dialler_that_joins_after_a_change_obeys_it(make_lab):
     client.await_rings("first")
 
 
-def test_a_blocked_connection_takes_no_slot_however_much_both_ends_write(make_lab):
+def test_a_blocked_connection_uses_no_ring_however_much_both_ends_write(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", TICKER, PORT)
     lab.start("vm1", PYTHON, "-c", TICKER, PORT, lab.addr("vm0"))
     wait_until(lambda: lab.totals()["shm_connections"] == 1, "rings")
     lab.run("vm0", "iptables", "-A", "INPUT", "-p", "tcp", "-j", "DROP", plain=True)
-    wait_until(lambda: "blocked by the network" in lab.cli("ss", "vm1").stdout, "the verdict")
-    before = lab.totals()["paired_connections"]
+    for vm in "vm0", "vm1":
+        wait_until(lambda: "backoff:" in lab.run(vm, "ss", "-Htni", plain=True).stdout, "a retransmission")
+    before = lab.totals()
     time.sleep(4)
-    assert lab.totals()["paired_connections"] <= before + 1, "one may come before the first retransmission"
+    after = lab.totals()
+    assert after["shm_bytes"] == before["shm_bytes"]
+    assert after["paired_connections"] <= before["paired_connections"] + 1, "one may have been under way"
     lab.run("vm0", "iptables", "-F", "INPUT", plain=True)
     lab.wait_for_ring_traffic(120)
