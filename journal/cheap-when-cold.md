@@ -67,7 +67,8 @@ In the same round, the new build gained 0.99 to 1.07 over the old with a fork, a
 
 | Change | What it saves alone |
 |---|---|
-| `short_lived.ld` had 23 stale names and lacked 24. It now has the functions' constants too | Three faults |
+| `short_lived.ld` had 23 stale names and lacked 24 | Two faults |
+| The functions' constants lay beside them for these figures. That was undone, since the test for vector registers reads all code as instructions | A fault |
 | A child with one thread posts no news for a socket that is in no set | A fault |
 | A child asks once whether the socket has any mark of a slot or an error | Seven calls |
 | `/proc/self/status` is read once, where it was read five times | Most of the 2 to 4% that an exec has gained |

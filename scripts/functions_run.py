@@ -66,7 +66,7 @@ def main() -> None:
         offset, size, _, name = line.split()
         start = base + int(offset, 16)
         if bisect.bisect_left(addresses, start) < bisect.bisect_left(addresses, start + int(size, 16)):
-            print(f"*(.*.{name})")
+            print(f"*(.text*.{name})")
 
 
 if __name__ == "__main__":
