@@ -1,6 +1,6 @@
 # One rule for placement
 
-**A turn may wait 55 µs for its core, on average.** The planner that applies this has 19 constants for 36, and 235 lines for 330. It follows [a rule that did not measure better](the-square-root-rule.md).
+**A turn may wait 55 µs for its core, on average.** The planner that applies this has 19 constants for 36, and about 240 lines for 330. It follows [a rule that did not measure better](the-square-root-rule.md).
 
 A figure is the gain in requests per CPU-second over TCP's, and then p99 over TCP's. All are from 8 cores of a quiet KVM guest with AMD EPYC cores, at 40% of TCP's peak unless said, with two or three benchmarks side by side.
 
@@ -66,6 +66,25 @@ Each figure is one round of 2 to 6 s from a cold start, without claims. There mo
 
 The 5.06 was not traced. A wait of 85 µs, timed in the same rounds, gained no more and had a longer tail in most.
 
+The last form was timed once, with claims, and **347 s were stolen in its 200 s.** Only gains are given where over 0.3 cores were stolen.
+
+| Work | The old planner | The rule |
+|---|---|---|
+| Larkspur at 10%, in the one calm round | 1.38; 1.29 | 1.43; 0.75 |
+| At 40%, three times | 2.19, 2.27, 2.59 | 2.25, 1.73, 2.65 |
+| `large`, on 32 cores | 1.70 | 1.83 |
+| `dense`, twice | 0.96, 0.93 | 1.12, 1.00 |
+| 110 VMs | 1.51; 1.09 | **1.31; 2.05**, with the same four shared cores |
+| The stock shop | 0.95 | 1.11 |
+| Beside a batch job on each core, where neither gives homes | 1.60; 0.07 | 1.43; 0.06 |
+| Under a quota of half the cores | 1.43; 2.37 | 1.50; 2.27 |
+| Go's mesh under quotas of half a core | 1.32; 0.48 | 1.60; 0.53 |
+| Go's pair with frames, at peak | 4.35; 0.23 | 4.77; 0.17 |
+| Redis at peak | 15.0 | **11.4** |
+
+In all three rounds at 40% the rule had the longer p99, by 1.6 to 2.2 times. **Leaving later probably costs something while cores are stolen,** since a stalled core holds its residents. Three rounds on a busy machine did not show it: 1.09, 0.53 and 0.70 against 1.15, 0.38 and 1.13.
+Redis and its client each got two cores, and gained less in three rounds of four. The old planner had given them none, by our reading only because it could not move a wide home. One or two loops that fill their cores now get none on purpose.
+
 ## Go
 
 A Go program had no home, because a rare fan-out ran on one core. Now its monitor, which never has one, takes the process out when a turn has written nothing for 0.25 ms.
@@ -78,6 +97,8 @@ A Go program had no home, because a rare fan-out ran on one core. Now its monito
 | gRPC mesh | 1.29; 0.34 | 1.38; 0.35 | 1.37; 0.34 |
 | One `net/http` pair | 1.75; 0.88 | | 2.03; 0.93 |
 | Pairs at peak: frames, `net/rpc`, `net/http` | 5.32, 2.19, 1.67 | | **4.45, 2.11, 1.51** |
+
+The loss of the pairs at peak came and went in later rounds: frames gained 3.9 to 5.4 with the watchdog, and 4.4 to 5.2 without. The two other pairs were not timed again.
 
 | Median µs of [a handler](alternatives/fan-out/fan.go) | TCP | The watchdog alone | With homes |
 |---|---|---|---|

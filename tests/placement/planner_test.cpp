@@ -274,9 +274,16 @@ TEST(Planner, ProcessesTooLargeToShareGetCoresApart) {
   EXPECT_EQ(machine.homes().size(), 3);
 }
 
+TEST(Planner, TwoLoopsThatEachFillACoreHaveNoHomes) {
+  Machine machine(8);
+  machine.dwellers = {{1, {}, 1e5}, {0.95, {}, 1e5}};
+  machine.plan(10);
+  EXPECT_TRUE(machine.homes().empty());
+}
+
 TEST(Planner, AProcessThatNeedsSeveralCoresGetsThem) {
   Machine machine(8);
-  machine.dwellers = {{1.9, {}, 1e5}, {0.1, {}, 1e4}};
+  machine.dwellers = {{1.9, {}, 1e5, true}, {0.1, {}, 1e4}};
   machine.plan();
   EXPECT_EQ(machine.dwellers[0].home.size(), 3);
   EXPECT_EQ(machine.dwellers[1].home.size(), 1);

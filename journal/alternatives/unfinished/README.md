@@ -6,6 +6,3 @@ Each series has a journal entry of its own, with its figures, its failing tests 
 | File | What it builds | Why it is not on main | Its entry |
 |---|---|---|---|
 | [birth.mbox](birth.mbox) | Tickets at the handshake, and slots that the two ends claim | A dense host gains only 0.98 to 1.26, short connections lose, and a NAT helper on an unusual port is bypassed. Desks and families are not built | `journal/birth.md` |
-| [go-watchdog.mbox](go-watchdog.mbox) | Longer held wake-ups for Go, bounded by a timer | A Go mesh gains 1.45 to 1.66 in place of 1.30, but one test hung twice with it. The likely cause has since been mended, and that is not proved | `journal/a-watchdog-for-go.md` |
-
-[One rule for placement](../../one-rule-for-placement.md) is also built, and did not measure better overall.

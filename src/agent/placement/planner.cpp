@@ -190,6 +190,8 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
     if (!(is_mesh && is_full) && has_room({most})) return {most};
     return is_mesh ? all : Shape{};
   }
+  // A loop that fills a core never has to be woken. So one or two of those leave nothing to save.
+  if (demand.largest > kFull && 2 * demand.largest > kFull * demand.load) return {};
   if (const Shape one{1}; load_in(one) <= kLightLoad && fits(one)) return one;
   const Shape light{std::min(kCoresAtLightLoad, most), true};
   if (is_mesh && load_in(light) <= kLightLoad * static_cast<double>(light.cores) && fits(light)) return light;
