@@ -132,6 +132,8 @@ A host with such a rule has the offer's speed. A connection that is born within 
 **A dialler that joins late** has missed the probes that followed a change. Each mailbox has the time of the last change, and the ticket that of the handshake. A dialler that is older asks for a probe as it joins, unless it has just been acknowledged.
 To probe from the acceptor was rejected, since a firewall picks a lost connection up only from its dialler. An old socket that is retransmitting claims nothing, or its probe would seal the channel again and again.
 One can still claim before its first retransmission. Its rings then carry nothing, since TCP has unacknowledged bytes, but `ss` shows `shm` in place of `blocked` until the next periodic probe.
+**That is open.** `agent_network_changes` starts its agents without tickets. In one run with them, no byte was late in any of its 19 cases, and 2 failed on that report.
+The cure is probably for an old socket to claim only once TCP has had a byte of it acknowledged since it left its slot. That suite should then get tickets.
 
 **A hidden slot.** The other side can clear a cell, and the agent then probes nothing there. So every 16th upkeep looks at the cell, and seals the slot if it is gone. A peer that restores the cell for each request still gets by, as one that toggles the seal always could.
 It can also forge a slot's ports, and so escape a later `agent tcp --port`.
