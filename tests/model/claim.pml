@@ -3,10 +3,11 @@
 //
 // The acceptor claims a free slot and opens it under its token. The dialler joins the open slot that has that
 // token. Either may leave at any moment, come again, or be killed at any step. The agent seals the channel at
-// any moment, clears up after a death, and has one errand for a socket, which may be late by any length of time.
+// any moment, ends a dead worker's desk, and has one errand for a socket, which may be late by any length of time.
 //
 // A byte reaches only its own connection, and comes once unless an end is killed. Nothing is written after the
-// channel's seal, or left unread by it. No errand takes the mark of a later slot, and no slot leaks.
+// channel's seal, or left unread by it. No errand takes the mark of a later slot. A death strands no other
+// connection's ring, and costs only the slots that the dead worker had.
 
 #ifndef CONNECTIONS
 #define CONNECTIONS 2
@@ -47,6 +48,7 @@ byte killed, finished;       // 2 * connection + role, and a count of guests
 
 inline deliver(connection) { assert(S.unread == connection); owed[connection]--; S.unread = 0 }
 #define is_dead(connection, role) (killed == 2 * (connection) + (role))
+#define is_vacant(role) (S.desk[role] == 0 || is_dead(S.desk[role], role))
 
 inline vacate(role) {
 #ifdef BUG_FIRST_TO_LEAVE_FREES
@@ -61,7 +63,7 @@ inline prepare() {
 #ifdef BUG_LOOK_BEFORE_RESET
   has_slot = !closed;
 #endif
-  d_step { assert(S.unread == 0 || killed); S.unread = 0; S.sealed = 0; S.armed = 0 }
+  d_step { assert(S.unread == 0); S.sealed = 0; S.armed = 0 }
   S.cookie = c;
   S.hold = AWAITED;
 #if defined(BUG_NO_LOOK_AT_HEADER)
@@ -208,23 +210,24 @@ proctype agent() {
        is_sealed = 1;
        for (s : 0 .. SLOTS - 1) { assert(S.unread == 0) }
      }
-  :: true ->  // a process dies, and its desk is cleared
+  :: true ->  // a worker dies. It stays in its cells, so nobody takes those slots again
      if :: killed = 2 + DIALLER :: killed = 2 + ACCEPTOR fi;
      for (s : 0 .. SLOTS - 1) {
        if
        :: S.desk[killed % 2] == 1 ->
           S.sealed = 1;
-          if :: killed % 2 == WRITER -> S.hold = LEFT :: else fi;
-#ifndef BUG_DEAD_KEEPS_ITS_DESK
-          vacate(killed % 2)
+#ifdef BUG_DEAD_IS_CLEARED_FROM_CELLS
+          vacate(killed % 2);
 #endif
+          // The search for heirs takes any length of time, and then the run is stranded.
+          d_step { assert(S.token == 1); if :: killed % 2 == WRITER -> S.hold = LEFT :: else fi }
        :: else
        fi
      }
   fi;
   finished == 2 * CONNECTIONS;
   d_step {
-    for (s : 0 .. SLOTS - 1) { assert(S.desk[DIALLER] == 0 && S.desk[ACCEPTOR] == 0) }
+    for (s : 0 .. SLOTS - 1) { assert(is_vacant(DIALLER) && is_vacant(ACCEPTOR)) }
     for (c : 1 .. CONNECTIONS) { assert(owed[c] == 0 || is_dead(c, WRITER)) }
   }
 }
