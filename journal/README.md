@@ -16,6 +16,8 @@ These entries replace what the older ones below say on the same subjects.
 | Tenants and containers | [Declared tenants](declared-tenants.md), [tests that saw the machine's tenants](tests-that-saw-the-machines-tenants.md), [the runtimes outlast a removal](runtimes-outlast-a-removal.md) |
 | The agent | [A broker and a local part](broker-and-local.md), [one store](one-store.md), [one pool for stalling calls](one-pool-for-stalling-calls.md), [a restart that keeps rings](restart-signal.md), [room to grow](room-to-grow.md), [true reasons](true-reasons.md), [the agent and the tail](the-agent-and-the-tail.md), [rings obey the network](rings-obey-the-network.md) |
 | Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [their independent test](testing-the-claims.md), [short connections](short-connections.md) |
+| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [short connections](short-connections.md) |
+| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [desks and families](desks.md) |
 | Changing hands | [The recall](recall.md), [its model](recall-model.md), [the agent's part](the-agents-recall.md), [its tests](recall-tests.md), [its tests of holders](recall-tests-of-hands.md), [its tests of sockets](recall-tests-of-sockets.md), [an independent check](an-independent-check-of-the-recall.md), [Counting references](counting-references.md), [rings beside an idle child](beside-an-idle-child.md), [their resets](resets-beside-an-idle-child.md), [the pages of a fork](pages-of-a-fork.md) |
 | Migration | [Moving by CRIU](moving-by-criu.md), [resets through a dump](resets-through-a-dump.md), [rousing a sleeper unnoticed](rousing-unnoticed.md), [VMs with kernels of their own](real-vms.md), [chaos by CRIU](chaos-by-criu.md), [libvirt's domains](libvirt.md) |
 | The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md), [patience](patience.md), [the witness](the-witness.md), [keepers](keepers.md), [its test by a stranger](testing-the-keepers.md) |

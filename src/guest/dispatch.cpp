@@ -241,7 +241,7 @@ long ask_about_cores(const Call& call) {
 }
 
 long enter_sandbox(const Call& call) {
-  if (!installs_filter(call)) return kPass;
+  if (!installs_filter(call)) return call.number == SYS_prctl ? change_rights(call) : kPass;
   keep_process_on_tcp(Reason::kSeccomp);
   leave_home();
   return kPass;
@@ -399,6 +399,18 @@ constexpr Rule rule_for(long number) {
     case SYS_setns:
     case SYS_landlock_restrict_self:
       return {When::kNotSandboxed, confine};
+    case SYS_setuid:
+    case SYS_setgid:
+    case SYS_setreuid:
+    case SYS_setregid:
+    case SYS_setresuid:
+    case SYS_setresgid:
+    case SYS_setfsuid:
+    case SYS_setfsgid:
+    case SYS_capset:
+      return {When::kNotSandboxed, change_rights};
+    case SYS_mlockall:
+      return {When::kNotSandboxed, lock_all_memory};
     case SYS_setrlimit:
     case SYS_prlimit64:
       return {When::kNotSandboxed, limit_resource};

@@ -183,7 +183,9 @@ TEST_F(Recall, ADeadWritersBytesStayInItsRing) {
   leave_unread();
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
-  EXPECT_EQ(state(), Header::kSealed | Header::died(server_seat().attach.side));
+  EXPECT_EQ(state(), Header::kSealed);
+  EXPECT_TRUE(client_seat().channel->desk(server_seat().attach.side).has_died());
+  EXPECT_FALSE(client_seat().channel->desk(client_seat().attach.side).has_died());
   EXPECT_FALSE(is_frozen(client_seat().incoming()));
   EXPECT_EQ(read_from_kernel(connection.client, 0), "");
 }
@@ -238,8 +240,8 @@ TEST_F(Recall, ARequestSealsOneSlotAndWakesBothEnds) {
   EXPECT_TRUE(has_been_recalled() && sleeper.get());
   EXPECT_TRUE(eventually([&] { return client.bell_rang(); }) &&
               eventually([&] { return server.bell_rang(); }));
-  for (const channel::Doorbell& doorbell : client_seat().channel->doorbell)
-    EXPECT_EQ(doorbell.ready[0].load(), uint64_t{1} << seat.slot);
+  for (const uint32_t side : {0U, 1U})
+    EXPECT_EQ(client_seat().channel->doorbell_of(side, 0).ready[0].load(), uint64_t{1} << seat.slot);
   EXPECT_TRUE(client_seat().sealed() && server_seat().sealed());
   EXPECT_FALSE(client.seats.at(other.client.get()).sealed());
   EXPECT_EQ(state(), 0);

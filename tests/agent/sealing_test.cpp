@@ -100,7 +100,9 @@ TEST_F(EndedChannel, GoesWithItsReadersVmAndNotItsWriters) {
 TEST_F(Sealing, TheEndOfASessionIsADeath) {
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
-  EXPECT_EQ(state(), Header::kSealed | Header::died(server_seat().attach.side));
+  EXPECT_EQ(state(), Header::kSealed);
+  EXPECT_TRUE(client_seat().channel->desk(server_seat().attach.side).has_died());
+  EXPECT_FALSE(client_seat().channel->desk(client_seat().attach.side).has_died());
   EXPECT_TRUE(client_seat().sealed());
 }
 

@@ -115,10 +115,11 @@ input()
 print("read", sum(len(data) for peer in peers for data in iter(lambda: peer.recv(65536), b"")))
 """
 
-# Takes an address, a number of processes and of writes. Each process has a connection, and so a channel, of
-# its own. It writes as much of that as it can without blocking, slowly enough for its pool to grow.
+# Takes an address, a number of processes and of writes. They are not dumpable, so each has a channel of its
+# own. It writes as much of that as it can without blocking, slowly enough for its pool to grow.
 WRITERS = f"""
-import contextlib, os, socket, sys, time
+import contextlib, ctypes, os, socket, sys, time
+ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)
 address, processes, writes = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
 for _ in range(processes):
     done, tell = os.pipe()

@@ -29,6 +29,16 @@ ino_t netns_of(const HeldChannel::End& end) {
   return end.party->vm.netns ? end.party->vm.netns->inode : 0;
 }
 
+// Once for each desk that has not ended.
+template <typename Visit>
+void for_each_party(const HeldChannel& channel, Visit visit) {
+  for (const int side : {0, 1}) {
+    for (uint32_t desk = 0; desk < channel.desks(side).size(); ++desk) {
+      if (const Party* party = channel.desks(side)[desk].party) visit(*party, side, desk);
+    }
+  }
+}
+
 template <typename Key>
 void count_down(std::map<Key, size_t>& counts, const std::type_identity_t<Key>& key) {
   if (--counts[key] == 0) counts.erase(key);
@@ -91,22 +101,132 @@ void ChannelTable::place(std::array<Party*, 2> parties, Pair pair) {
   for (const int side : {0, 1}) ends[side].party->refuse(pair[side], Reason::kBudget);
 }
 
-bool ChannelTable::provide(Party& one, Party& other) {
-  const HeldChannel::Ends ends{{{&one, wire::Offer::kLaneOfClaims}, {&other, wire::Offer::kLaneOfClaims}}};
-  for (const auto& either : {ends, {ends[1], ends[0]}}) {
-    const auto found = by_ends_.find(either);
-    if (found != by_ends_.end() && std::ranges::any_of(found->second, &HeldChannel::has_free_cell))
-      return true;
+// Two of one family would need it at both sides, so they count as having none.
+ChannelTable::Families ChannelTable::families_of(const Party& one, const Party& other) {
+  return one.family != other.family ? Families{one.family, other.family}
+                                    : Families{one.session, other.session};
+}
+
+std::pair<HeldChannel*, int> ChannelTable::find_open(const Party& one, const Party& other) const {
+  if (const auto found = open_.find(families_of(one, other)); found != open_.end()) return {found->second, 0};
+  const auto found = open_.find(families_of(other, one));
+  return {found != open_.end() ? found->second : nullptr, 1};
+}
+
+bool ChannelTable::are_acquainted(const Party& one, const Party& other) const {
+  return find_open(one, other).first != nullptr || partner_named(one, other.name) == &other;
+}
+
+bool ChannelTable::introduce_in_present_channel(Party& one, uint32_t lane, Party& other) {
+  const auto own = by_party_.find(&one);
+  if (own == by_party_.end()) return false;
+  bool has_room = false;
+  for (HeldChannel* channel : own->second.channels) {
+    for (const int side : {0, 1}) {
+      if (!channel->is_claimed() || &channel->vm(1 - side) != &other.vm) continue;
+      const auto desk = channel->find_desk(side, one, lane);
+      const auto peers_desk = channel->find_desk(1 - side, other);
+      if (!desk || !peers_desk) continue;
+      if (channel->may_never_meet(side, *desk, *peers_desk)) return end(*channel), false;
+      channel->introduce_to(&one);
+      channel->introduce_to(&other);
+      has_room = has_room || channel->has_free_cell();
+    }
   }
-  return make(ends) != nullptr;
+  return has_room;
+}
+
+// The agent keeps a descriptor of each bell for newcomers. When it runs short, the oldest channels take no
+// more.
+bool ChannelTable::provide(Party& one, uint32_t lane, Party& other) {
+  if (introduce_in_present_channel(one, lane, other)) return true;
+  auto [channel, side] = find_open(one, other);
+  if (channel != nullptr && (!channel->has_free_cell() || channel->desks(side).size() + 2 > channel::kDesks ||
+                             channel->desks(1 - side).size() == channel::kDesks))
+    close_to_newcomers(*std::exchange(channel, nullptr));
+  if (channel == nullptr) {
+    side = 0;
+    channel = make({{{&one, wire::Offer::kLaneOfClaims}, {&other, wire::Offer::kLaneOfClaims}}});
+    if (channel == nullptr) return false;
+    open_[open_by_id_[channel->id()] = families_of(one, other)] = channel;
+    if (one.family != other.family) {
+      for (const int each : {0, 1}) give_siblings_desks(*channel, each);
+    }
+  }
+  const bool has_all = give_desk(*channel, 1 - side, other, 0) && give_desk(*channel, side, one, 0) &&
+                       give_desk(*channel, side, one, lane);
+  channel->introduce_to(&one);
+  channel->introduce_to(&other);
+  // Each of a VM's sessions needs some to be spare, or the next is refused.
+  const auto is_short = [](const Vm& vm) { return vm.descriptors->room() < 8 * std::ssize(vm.parties); };
+  if (&one == &other || is_short(one.vm) || is_short(other.vm)) close_to_newcomers(*channel);
+  for (const Quota& all = *one.vm.descriptors->quota; !open_.empty() && all.free() < all.capacity / 16;)
+    close_to_newcomers(*channels_.at(open_by_id_.begin()->first));
+  return has_all;
+}
+
+bool ChannelTable::give_desk(HeldChannel& channel, int side, Party& party, uint32_t lane) try {
+  if (channel.find_desk(side, party, lane)) return true;
+  if (!may_have_another(party, channel.vm(1 - side)) || party.vm.descriptors->room() == 0) return false;
+  channel.add_desk(side, party, lane, bells_.make());
+  count_desk(channel, side, party);
+  return true;
+} catch (const std::runtime_error& error) {
+  log::warning("desk_not_made", {{"error", error.what()}});
+  return false;
+}
+
+// Workers take turns at their service's connections, so a new channel is for all that have been busy lately.
+// They are woken, since descriptors that wait in a socket count against the agent's user.
+void ChannelTable::give_siblings_desks(HeldChannel& channel, int side) {
+  const Party& founder = *channel.ends()[side].party;
+  const Clock::time_point lately = Clock::now() - std::chrono::minutes(1);
+  for (Party* sibling : founder.vm.parties) {
+    if (sibling != &founder && sibling->family == founder.family && sibling->asked_at > lately &&
+        channel.desks(side).size() < channel::kDesks / 2 && give_desk(channel, side, *sibling, 0))
+      commons_.local(to_local::Notify{sibling->session, wire::Mailbox::kMessages, true});
+  }
+}
+
+void ChannelTable::end_desk(HeldChannel& channel, int side, uint32_t desk) {
+  const Party& party = *channel.desks(side)[desk].party;
+  channel.end_desk(side, desk, next_id_++);
+  if (!channel.has_party(side, party)) by_party_.at(&party).channels.erase(&channel);
+  uncount_desk(channel, side, party);
+}
+
+void ChannelTable::count_desk(HeldChannel& channel, int side, const Party& party) {
+  OfParty& own = by_party_[&party];
+  own.channels.insert(&channel);
+  ++own.count_by_lane[channel.ends()[side].lane];
+  ++own.count_by_peer[&channel.vm(1 - side)];
+}
+
+void ChannelTable::uncount_desk(const HeldChannel& channel, int side, const Party& party) {
+  OfParty& own = by_party_.at(&party);
+  count_down(own.count_by_lane, channel.ends()[side].lane);
+  count_down(own.count_by_peer, &channel.vm(1 - side));
+  if (own.count_by_lane.empty()) by_party_.erase(&party);
+}
+
+void ChannelTable::forget_open(const HeldChannel& channel) {
+  if (const auto entry = open_by_id_.extract(channel.id())) open_.erase(entry.mapped());
+}
+
+void ChannelTable::close_to_newcomers(HeldChannel& channel) {
+  forget_open(channel);
+  channel.take_no_newcomers();
 }
 
 Party* ChannelTable::partner_named(const Party& party, uint64_t name) const {
   const auto found = by_party_.find(&party);
   if (found == by_party_.end()) return nullptr;
   for (const HeldChannel* channel : found->second.channels) {
-    for (const HeldChannel::End& end : channel->ends()) {
-      if (channel->is_claimed() && end.party->name == name) return end.party;
+    for (const int side : {0, 1}) {
+      for (const HeldChannel::Desk& desk : channel->desks(side)) {
+        if (desk.party != nullptr && desk.name == name && channel->has_party(1 - side, party))
+          return desk.party;
+      }
     }
   }
   return nullptr;
@@ -188,11 +308,12 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
                    {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
   if (ends[0].lane == wire::Offer::kLaneOfClaims) name.names = {ends[0].party->name, ends[1].party->name};
   ChannelSupplier* const supplier = ends[0].party->vm.supplier;
-  auto bells = supplier ? std::array<base::Descriptor, 2>() : bells_.make_two();
+  auto bells = supplier ? std::array<base::Descriptor, 2>() : std::array{bells_.make(), bells_.make()};
   base::Descriptor memfd = supplier ? base::Descriptor() : make_channel_memfd(name);
   auto file = supplier ? supplier->take(name.id, {ends[0].party->vm.id, ends[1].party->vm.id})
                        : std::make_shared<ChannelFile>(memfd.get());
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder_of(ends));
+  for (const int side : {0, 1}) count_desk(channel, side, *ends[side].party);
   channel.pool().set_price(price_for(channel.pool()));
   channel.grant(std::move(memfd), std::move(bells), *floor);
   return &channel;
@@ -207,14 +328,8 @@ HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
   ++between.channels;
   auto& channel = channels_[id] = std::make_unique<HeldChannel>(commons_, id, ends, std::move(file),
                                                                 HeldChannel::Funding{founder, between.share});
-  by_ends_[ends].push_back(channel.get());
-  for (const int side : {0, 1}) {
-    OfParty& own = by_party_[ends[side].party];
-    own.channels.insert(channel.get());
-    ++own.count_by_lane[ends[side].lane];
-    ++own.count_by_peer[&channel->vm(1 - side)];
-    ++count_by_vm_[&channel->vm(side)];
-  }
+  if (!channel->is_claimed()) by_ends_[ends].push_back(channel.get());
+  for (const int side : {0, 1}) ++count_by_vm_[&channel->vm(side)];
   probing_.add(*channel);
   size_budget();
   tick_within(kTick);
@@ -223,14 +338,16 @@ HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
 }
 
 void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file,
-                         std::array<Party*, 2> parties) {
-  const HeldChannel::Ends ends{{{parties[0], name.lanes[0]}, {parties[1], name.lanes[1]}}};
-  for (const int side : {0, 1}) {
-    if (name.names[side] != 0) parties[side]->name = name.names[side];
-  }
+                         HeldChannel::Desks desks) {
+  const auto end_at = [&](int side) {
+    return HeldChannel::End{std::ranges::find_if(desks[side], &HeldChannel::Desk::party)->party,
+                            name.lanes[side]};
+  };
+  const HeldChannel::Ends ends{end_at(0), end_at(1)};
   const int founder = founder_of(ends);
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
-  channel.adopt();
+  channel.adopt(std::move(desks));
+  for_each_party(channel, [&](const Party& party, int side, uint32_t) { count_desk(channel, side, party); });
   probing_.note_change(channel.vm(0));  // nobody has watched for one
   const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
   if (has_grown) grown_.insert(&channel);
@@ -243,23 +360,26 @@ void ChannelTable::resume(Party& party) {
   const auto found = by_party_.find(&party);
   if (found == by_party_.end()) return;
   for (HeldChannel* channel : found->second.channels) {
-    for (const int side : {0, 1}) {
-      if (channel->ends()[side].party == &party) channel->note_mapped(side);
-    }
+    for_each_party(*channel, [&](const Party& each, int side, uint32_t desk) {
+      if (&each == &party) channel->note_mapped(side, desk);
+    });
   }
 }
 
 HeldChannel* ChannelTable::find(uint64_t id, const Party& party, int side) const {
   const auto found = channels_.find(id);
-  return found != channels_.end() && found->second->ends()[side].party == &party ? found->second.get()
-                                                                                 : nullptr;
+  return found != channels_.end() && found->second->has_party(side, party) ? found->second.get() : nullptr;
 }
 
 void ChannelTable::mapped(Party& party, const wire::Mapped& message) {
   HeldChannel* channel = find(message.channel, party, message.side);
   if (channel == nullptr) return;
-  if (message.accepted != 0) return channel->note_mapped(message.side);
-  drop(*channel, Reason::kDescriptors);
+  const auto& desks = channel->desks(message.side);
+  if (message.desk >= desks.size() || desks[message.desk].party != &party) return;
+  if (message.accepted != 0) return channel->note_mapped(message.side, message.desk);
+  if (desks[message.desk].is_mapped || std::ranges::count_if(desks, &HeldChannel::Desk::party) == 1)
+    return void(drop(*channel, Reason::kDescriptors));
+  end_desk(*channel, message.side, message.desk);
 }
 
 void ChannelTable::recall(const Vm& vm, const wire::Recall& message) {
@@ -271,21 +391,22 @@ void ChannelTable::recall(const Vm& vm, const wire::Recall& message) {
 void ChannelTable::recall(const Vm& vm, const wire::RecallSocket& message) {
   const auto found = vm.slots.find(message.cookie);
   if (found != vm.slots.end()) found->second.channel->recall_both(found->second.slot, found->second.side);
+  std::set<HeldChannel*> own;
   for (const Party* party : vm.parties) {
-    const auto own = by_party_.find(party);
-    if (own == by_party_.end()) continue;
-    for (HeldChannel* channel : own->second.channels) {
-      for (const int side : {0, 1}) {
-        const bool is_own = channel->ends()[side].party == party;
-        if (const auto slot = is_own ? channel->find_claimed(message.cookie, side) : std::nullopt)
-          channel->recall_both(*slot, side);
-      }
+    if (const auto its = by_party_.find(party); its != by_party_.end())
+      own.insert(its->second.channels.begin(), its->second.channels.end());
+  }
+  for (HeldChannel* channel : own) {
+    for (const int side : {0, 1}) {
+      if (const auto slot =
+              &channel->vm(side) == &vm ? channel->find_claimed(message.cookie, side) : std::nullopt)
+        channel->recall_both(*slot, side);
     }
   }
 }
 
 void ChannelTable::widen(Party& party, const wire::Widen& message) {
-  if (HeldChannel* channel = find(message.channel, party, message.side)) channel->widen(message);
+  if (HeldChannel* channel = find(message.channel, party, message.side)) channel->widen(party, message);
 }
 
 void ChannelTable::probe(Party& party, const wire::Probe& message) {
@@ -324,16 +445,14 @@ void ChannelTable::grow(Party& party, const wire::Grow& message) {
 std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason refusal) {
   const std::vector<Pair> waiting = channel.seal();
   const HeldChannel::Ends ends = channel.ends();
-  for (const int side : {0, 1}) {
-    OfParty& own = by_party_[ends[side].party];
-    own.channels.erase(&channel);
-    count_down(own.count_by_lane, ends[side].lane);
-    count_down(own.count_by_peer, &channel.vm(1 - side));
-    count_down(count_by_vm_, &channel.vm(side));
-    if (own.count_by_lane.empty()) by_party_.erase(ends[side].party);
-  }
-  std::erase(by_ends_.at(ends), &channel);
-  if (by_ends_.at(ends).empty()) by_ends_.erase(ends);
+  for_each_party(channel, [&](const Party& party, int side, uint32_t) {
+    by_party_.at(&party).channels.erase(&channel);
+    uncount_desk(channel, side, party);
+  });
+  for (const int side : {0, 1}) count_down(count_by_vm_, &channel.vm(side));
+  if (!channel.is_claimed() && std::erase(by_ends_.at(ends), &channel) != 0 && by_ends_.at(ends).empty())
+    by_ends_.erase(ends);
+  forget_open(channel);
   grown_.erase(&channel);
   probing_.remove(channel);
   std::unique_ptr<HeldChannel> dropped = std::move(channels_.extract(channel.id()).mapped());
@@ -351,21 +470,29 @@ void ChannelTable::end(HeldChannel& open, const Party* gone) {
   const std::shared_ptr<HeldChannel> channel = drop(open);
   const bool has_lost_party = gone != nullptr && !gone->vm.is_away();
   if (!has_lost_party && !channel->has_unread(0) && !channel->has_unread(1)) return;
-  for (const int side : {0, 1}) {
-    const Party* const party = channel->ends()[side].party;
-    if (party == gone || party->vm.is_away() || !channel->has_stake(side)) continue;
-    ended_.emplace(party, Ended{channel, side, &channel->vm(1 - side)});
+  const std::array has_stake{channel->has_stake(0), channel->has_stake(1)};
+  for_each_party(*channel, [&](const Party& party, int side, uint32_t desk) {
+    if (&party == gone || party.vm.is_away() || !has_stake[side] || channel->desks(side)[desk].lane != 0)
+      return;
+    ended_.emplace(&party, Ended{channel, side, &channel->vm(1 - side)});
     tick_within(kTick);
-  }
+  });
 }
 
 // A guest can forge such a channel, and so spend its own VM's share.
 void ChannelTable::adopt_sealed(Party& party, to_broker::FoundSealed found) {
   if (party.vm.founding_memory->room() == 0 || party.vm.growth_memory->room() == 0) return;
-  const HeldChannel::Ends ends{{{&party, 0}, {&party, 0}}};
+  const uint32_t lane = found.desks[0][0].name != 0 ? wire::Offer::kLaneOfClaims : 0;
+  const HeldChannel::Ends ends{{{&party, lane}, {&party, lane}}};
+  HeldChannel::Desks desks;
+  for (const int side : {0, 1}) {
+    for (const auto& each : found.desks[side])
+      desks[side].push_back(
+          {each.session == party.session ? &party : nullptr, each.session, each.name, each.lane});
+  }
   const auto channel = std::make_shared<HeldChannel>(commons_, found.channel, ends, std::move(found.file),
                                                      HeldChannel::Funding{0, Between().share});
-  channel->adopt_sealed();
+  channel->adopt_sealed(std::move(desks));
   ended_.emplace(&party, Ended{channel, found.side, nullptr});
   tick_within(kTick);
 }
@@ -375,7 +502,16 @@ void ChannelTable::seal_all_of(const Party& party) {
     if (party.has_died && party.vm.supplier == nullptr)
       entry.mapped().channel->serve_heirs(party, entry.mapped().side);
   }
-  while (by_party_.contains(&party)) end(**by_party_.at(&party).channels.begin(), &party);
+  while (by_party_.contains(&party)) {
+    HeldChannel& channel = **by_party_.at(&party).channels.begin();
+    if (!party.has_exited || !channel.can_outlive(party)) {
+      end(channel, &party);
+      continue;
+    }
+    for_each_party(channel, [&](const Party& each, int side, uint32_t desk) {
+      if (&each == &party) end_desk(channel, side, desk);
+    });
+  }
 }
 
 void ChannelTable::note_departure(const Vm& vm) {

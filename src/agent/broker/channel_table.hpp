@@ -32,8 +32,11 @@ class ChannelTable {
   [[nodiscard]] bool has_room_for(const HeldChannel::End& one, const HeldChannel::End& other);
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Party*, 2> parties, Pair pair);
-  // Sees that the two have a channel in which their connections can claim slots. False if there is no room.
-  bool provide(Party& one, Party& other);
+  // Sees that the two have desks in a channel in which their connections can claim slots, and that `one` has
+  // a desk there for that lane. False if there is no room.
+  bool provide(Party& one, uint32_t lane, Party& other);
+  // Whether they have such a channel, or their families have one that takes newcomers.
+  [[nodiscard]] bool are_acquainted(const Party& one, const Party& other) const;
   // The process of that name, if the party has such a channel with it.
   [[nodiscard]] Party* partner_named(const Party& party, uint64_t name) const;
   void count_joins();
@@ -46,8 +49,8 @@ class ChannelTable {
   void unanswered(Party& party, const to_broker::Unanswered& message);
   Probing& probing() { return probing_; }
 
-  // Takes over a channel that an earlier agent made for those two processes, which are by side.
-  void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, std::array<Party*, 2> parties);
+  // Takes over a channel that an earlier agent made.
+  void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, HeldChannel::Desks desks);
   // Takes over a sealed one, which that side still has.
   void adopt_sealed(Party& party, to_broker::FoundSealed found);
   // The party's process has called, and still has the channels that were adopted for it.
@@ -79,6 +82,7 @@ class ChannelTable {
       return (hash(ends[0].party) + ends[0].lane) * 0x9e37'79b9 + hash(ends[1].party) + ends[1].lane;
     }
   };
+  using Families = std::array<SessionId, 2>;  // by side
   using TwoVms = std::pair<const Vm*, const Vm*>;
   struct Between {
     std::shared_ptr<Share> share = std::make_shared<Share>(std::make_shared<Quota>(0));
@@ -92,9 +96,21 @@ class ChannelTable {
     const Vm* others_vm;  // only to compare
   };
 
-  // Null unless the party is that side of the channel.
+  // Null unless the party has a desk at that side of the channel.
   [[nodiscard]] HeldChannel* find(uint64_t id, const Party& party, int side) const;
   HeldChannel* find_with_room(const HeldChannel::Ends& ends);
+  static Families families_of(const Party& one, const Party& other);
+  // The channel that takes newcomers of both, and the side of the first.
+  [[nodiscard]] std::pair<HeldChannel*, int> find_open(const Party& one, const Party& other) const;
+  bool introduce_in_present_channel(Party& one, uint32_t lane, Party& other);
+  // True if the party has that desk afterwards.
+  bool give_desk(HeldChannel& channel, int side, Party& party, uint32_t lane);
+  void give_siblings_desks(HeldChannel& channel, int side);
+  void end_desk(HeldChannel& channel, int side, uint32_t desk);
+  void count_desk(HeldChannel& channel, int side, const Party& party);
+  void uncount_desk(const HeldChannel& channel, int side, const Party& party);
+  void forget_open(const HeldChannel& channel);
+  void close_to_newcomers(HeldChannel& channel);
   HeldChannel* make(const HeldChannel::Ends& ends);
   HeldChannel& enter(uint64_t id, const HeldChannel::Ends& ends, std::shared_ptr<ChannelFile> file,
                      int founder);
@@ -129,7 +145,10 @@ class ChannelTable {
   Tour<Channels> ticking_;
   Probing probing_;
   Tour<Channels> watching_{commons_.loop, channels_};
-  std::unordered_map<HeldChannel::Ends, std::vector<HeldChannel*>, HashOfEnds> by_ends_;  // oldest first
+  std::unordered_map<HeldChannel::Ends, std::vector<HeldChannel*>, HashOfEnds>
+      by_ends_;                              // offered, oldest first
+  std::map<Families, HeldChannel*> open_;    // those that take newcomers
+  std::map<uint64_t, Families> open_by_id_;  // the same
   std::unordered_map<const Party*, OfParty> by_party_;
   std::map<TwoVms, Between> between_vms_;
   std::map<const Vm*, size_t> count_by_vm_;

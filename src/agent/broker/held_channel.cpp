@@ -1,6 +1,7 @@
 #include "agent/broker/held_channel.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "agent/channels/ending.hpp"
 #include "protocol/channel/host.hpp"
@@ -14,6 +15,8 @@ using channel::Header;
 using channel::Hold;
 
 constexpr int64_t kPage = 4096;
+constexpr int64_t kLaterDesksBytes =
+    offsetof(Channel, pool) - offsetof(Channel, later_doorbells) / kPage * kPage;
 
 // The pages before the pool that a channel with so many slots touches.
 constexpr int64_t control_bytes(size_t slots) {
@@ -52,8 +55,12 @@ HeldChannel::HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::s
       control_(vm(funding.founder).founding_memory, kFirstControlBytes),
       descriptors_(vm(funding.founder).descriptors),
       pool_(file_, commons.file_errands, accounts_of(ends, funding)),
-      recalls_(std::make_shared<SlotRecalls>(commons.loop, file_, std::array{ends[0].party, ends[1].party})) {
-  if (is_claimed()) names_ = {ends[0].party->name, ends[1].party->name};
+      recalls_(std::make_shared<SlotRecalls>(commons.loop, file_,
+                                             [this](const SlotEnd& end) { return party_of(end); })) {
+  for (const int side : {0, 1}) {
+    Party* const party = ends[side].party;
+    desks_[side].push_back({party, party->session, is_claimed() ? party->name : 0, 0});
+  }
   for (const auto& notice : crash_notices_) notice->add(memory().header);
 }
 
@@ -62,22 +69,29 @@ HeldChannel::~HeldChannel() {
 }
 
 void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor) {
-  const auto enclose = [](base::Descriptor& one) {
-    return std::make_shared<base::Descriptor>(std::move(one));
-  };
-  const auto file = enclose(memfd);
-  const std::array by_side{enclose(bells[0]), enclose(bells[1])};
+  memfd_ = std::make_shared<base::Descriptor>(std::move(memfd));
+  for (const int side : {0, 1}) {
+    desks_[side][0].bell = std::make_shared<base::Descriptor>(std::move(bells[side]));
+    kept_[side].add(1 + side);
+  }
   descriptors_.add(kFirstDescriptors);
   memory().header.layout_version = channel::kLayoutVersion;
   memory().header.state.store(Header::kDisabled);
   memory().header.blocks_wanted.store(Pool::kFirstBlocks);
   pool_.found(floor);
-  for (const uint32_t side : {0U, 1U})
-    ends_[side].party->tell(wire::Grant{.side = side, .channel = id_, .peers_name = names_[1 - side]},
-                            {file, by_side[side], by_side[1 - side]});
+  for (const uint32_t side : {0U, 1U}) send_grant(side, 0, 0);
+  if (!is_claimed()) let_go_of_files();
 }
 
-void HeldChannel::adopt() {
+void HeldChannel::adopt(Desks desks) {
+  desks_ = std::move(desks);
+  is_adopted_ = true;
+  for (const int side : {0, 1}) {
+    for (uint32_t desk = 0; desk < desks_[side].size(); ++desk) {
+      if (has_ended(side, desk)) memory().desk(side, desk).state.fetch_or(channel::Desk::kCleared);
+    }
+    if (has_ended(side, 0)) memory().header.mapped_blocks[side].store(channel::kBlocks);
+  }
   pool_.adopt();
   for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot) {
     if (!is_claimed()) add_lease(commons_.signer.read(memory(), id_, slot));
@@ -90,7 +104,8 @@ void HeldChannel::adopt() {
   }
 }
 
-void HeldChannel::adopt_sealed() {
+void HeldChannel::adopt_sealed(Desks desks) {
+  desks_ = std::move(desks);
   recalls_.reset();
   pool_.adopt();
   pool_.release();
@@ -99,11 +114,18 @@ void HeldChannel::adopt_sealed() {
 }
 
 SlotEnd HeldChannel::end_of(uint32_t slot, int side) const {
+  const channel::Cell cell{is_claimed() ? memory().cell(slot).load() : 0};
+  const auto name_at = [&](int which) {
+    return cell.desk(which) < desks_[which].size() ? desks_[which][cell.desk(which)].name : kNoName;
+  };
+  const volatile uint64_t& cookie = memory().end(slot, side).cookie;
   return {&memory(),
           slot,
           static_cast<uint32_t>(side),
-          lease(slot).ends[side].cookie,
-          {names_[side], names_[1 - side]}};
+          is_claimed() ? cookie : lease(slot).ends[side].cookie,
+          {name_at(side), name_at(1 - side)},
+          cell.desk(side),
+          cell.desk(1 - side)};
 }
 
 uint32_t HeldChannel::slots() const {
@@ -111,8 +133,9 @@ uint32_t HeldChannel::slots() const {
 }
 
 bool HeldChannel::is_live(uint32_t slot) const {
-  if (is_claimed()) return slot < channel::kSlots && !channel::Cell{memory().cell(slot).load()}.is_free();
-  return slot < leases_.size() && leases_[slot].is_live;
+  if (!is_claimed()) return slot < leases_.size() && leases_[slot].is_live;
+  const channel::Cell cell{slot < channel::kSlots ? memory().cell(slot).load() : 0};
+  return (cell.has(0) && !has_ended(0, cell.desk(0))) || (cell.has(1) && !has_ended(1, cell.desk(1)));
 }
 
 Lease HeldChannel::lease(uint32_t slot) const {
@@ -128,14 +151,19 @@ Lease HeldChannel::lease(uint32_t slot) const {
 std::optional<uint32_t> HeldChannel::find_claimed(uint64_t cookie, int side) const {
   for (uint32_t slot = 0, count = is_claimed() ? slots() : 0; slot < count; ++slot) {
     const channel::End& end = memory().end(slot, side);
-    if (end.cookie == cookie && end.hold.load() == Hold::kAttached) return slot;
+    if (end.cookie == cookie && end.hold.load() == Hold::kAttached && party_of(end_of(slot, side)) != nullptr)
+      return slot;
   }
   return std::nullopt;
 }
 
 // Some may be borrowed, so a few do not count.
 bool HeldChannel::has_free_cell() const {
-  return !memory().is_closed() && live_slots().size() < channel::kSlots - 8;
+  constexpr uint32_t kFew = 8;
+  uint32_t taken = 0;
+  for (uint32_t slot = 0, count = slots(); slot < count; ++slot)
+    taken += channel::Cell{memory().cell(slot).load()}.is_free() ? 0 : 1;
+  return !memory().is_closed() && taken < channel::kSlots - kFew;
 }
 
 void HeldChannel::count_joins() {
@@ -178,7 +206,8 @@ void HeldChannel::add_lease(const Lease& lease) {
 }
 
 int64_t HeldChannel::cost_of_slots(size_t slots) const {
-  return std::max<int64_t>(control_bytes(slots) - control_.amount(), 0);
+  const int64_t for_desks = desks_[0].size() + desks_[1].size() > 2 ? kLaterDesksBytes : 0;
+  return std::max<int64_t>(control_bytes(slots) + for_desks - control_.amount(), 0);
 }
 
 bool HeldChannel::may_have_slots(size_t slots) const {
@@ -211,10 +240,10 @@ void HeldChannel::admit(const Pair& pair) {
   control_.add(cost_of_slots(live_slots().size() + waiting_.size()));
 }
 
-void HeldChannel::note_mapped(int side) {
-  if (std::exchange(mapped_[side], true)) return;
-  settle_adopted_slots(side);
-  if (!is_enabled()) return;
+void HeldChannel::note_mapped(int side, uint32_t desk) {
+  if (std::exchange(desks_[side][desk].is_mapped, true)) return;
+  is_adopted_ ? settle_adopted_slots(side, desk) : introduce_to(desks_[side][desk].party);
+  if (std::exchange(mapped_[side], true) || !is_enabled()) return;
   memory().header.state.fetch_and(~Header::kDisabled);
   descriptors_.add(-descriptors_.amount());
   for (const Pair& pair : std::exchange(waiting_, {})) attach(pair);
@@ -223,8 +252,9 @@ void HeldChannel::note_mapped(int side) {
 // A guest reads all that the earlier agent sent it before it calls this one. So a slot that it has neither
 // taken nor declined by now is one of which it was never told, and the other end must stop waiting for it.
 // Whatever Recall it sent since the adoption was lost too.
-void HeldChannel::settle_adopted_slots(int side) {
+void HeldChannel::settle_adopted_slots(int side, uint32_t desk) {
   for (const uint32_t slot : live_slots()) {
+    if (is_claimed() && memory().desk_in(slot, side) != desk) continue;
     if (auto& hold = memory().end(slot, side).hold; hold.load() == Hold::kGranted && !is_claimed()) {
       seal_slot(memory(), slot);
       hold.store(Hold::kLeft);
@@ -249,11 +279,10 @@ bool HeldChannel::has_room_for_errand() const {
   return std::cmp_less_equal(file_->slot_errands.load(), 4 * slots());
 }
 
-void HeldChannel::widen(const wire::Widen& message) {
-  const uint32_t slot = message.slot;
-  if (!is_live(slot) || !has_room_for_errand()) return;
-  commons_.local(to_local::Widen{ends_[message.side].party->session, KeptSlots(file_),
-                                 end_of(slot, message.side), message});
+void HeldChannel::widen(const Party& party, const wire::Widen& message) {
+  if (!is_live(message.slot) || !has_room_for_errand()) return;
+  if (const SlotEnd end = end_of(message.slot, message.side); party_of(end) == &party)
+    commons_.local(to_local::Widen{party.session, KeptSlots(file_), end, message});
 }
 
 void HeldChannel::attach(const Pair& pair) {
@@ -292,46 +321,38 @@ void HeldChannel::grow_to(uint32_t blocks, int payer) {
   if (count > pool_.blocks()) pool_.grow_to(count, payer);
   for (const int side : {0, 1}) {
     if (mapped[side] < channel::blocks_to_map(blocks))
-      commons_.local(to_local::Notify{ends_[side].party->session, wire::Mailbox::kGrowth, false});
+      commons_.local(
+          to_local::Notify{ends_[side].party->session, wire::Mailbox::kGrowth, desks_[side].size() > 1});
   }
 }
 
 std::vector<Pair> HeldChannel::seal() {
   memory().grants.unfinished.fetch_or(channel::Grants::kEnding);
-  const std::vector<uint32_t> slots = live_slots();
   count_joins();
-  const std::array is_dead{ends_[0].party->has_died, ends_[1].party->has_died};
-  std::array<Sealing::Side, 2> sides{{{*ends_[0].party}, {*ends_[1].party}}};
-  for (const int side : {0, 1}) {
-    if (!is_dead[side]) continue;
-    // A reset has no date in its reader's kernel.
-    const auto now = static_cast<uint32_t>(__builtin_ia32_rdtsc() >> 10) | 1;
-    for (const uint32_t slot : slots) {
-      if (channel::End& end = memory().end(slot, side); end.has_ended.load() == 0) end.ended_at.store(now);
-    }
-    memory().header.state.fetch_or(Header::died(side));
-  }
   recalls_.reset();
-  for (const uint32_t slot : slots) {
-    seal_slot(memory(), slot);
-    forget_sockets(slot);
-    for (const SlotEnd& end : ends_of(slot)) {
-      if (end.shared().hold.load() == Hold::kAttached) sides[end.side].ends.push_back(end);
-    }
-  }
+  let_go_of_files();
+  std::vector<Sealing::Part> parts = seal_slots(live_slots());
+  std::vector<uint32_t> all(slots());
+  std::iota(all.begin(), all.end(), 0);
   // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time
   // only for those.
   if ((!vm(0).is_away() && !vm(1).is_away()) || has_unread(0) || has_unread(1)) pool_.release();
-  commons_.sealing.begin(id_, file_, this->slots(), std::move(sides));
+  commons_.sealing.begin(id_, file_, {std::move(all)}, std::move(parts), clearings_.lock());
   return std::exchange(waiting_, {});
 }
 
 void HeldChannel::serve_heirs(const Party& dead, int side) const {
-  if (!has_unread(side)) return;
-  std::vector<SlotEnd> readers;
-  for (const uint32_t slot : live_slots()) readers.push_back(end_of(slot, side));
-  std::erase_if(readers, [](const SlotEnd& end) { return !channel::has_unread(end.incoming()); });
-  commons_.local(to_local::BeginSeal{dead.session, KeptSlots(file_), std::move(readers), id_, side});
+  for (uint32_t desk = 0; desk < desks_[side].size(); ++desk) {
+    if (desks_[side][desk].session != dead.session) continue;
+    std::vector<SlotEnd> readers;
+    for (const uint32_t slot : live_slots()) readers.push_back(end_of(slot, side));
+    std::erase_if(readers, [desk](const SlotEnd& end) {
+      return end.desk != desk || !channel::has_unread(end.incoming());
+    });
+    if (!readers.empty())
+      commons_.local(
+          to_local::BeginSeal{dead.session, KeptSlots(file_), std::move(readers), id_, side, desk});
+  }
   commons_.local(to_local::EndSeal{id_});
 }
 

@@ -17,7 +17,7 @@ namespace nearwire::agent {
 // The two offers of one connection, by side.
 using Pair = std::array<wire::Offer, 2>;
 
-// One channel as the agent holds it: the memory, its two parties, and the connections in its slots.
+// One channel as the agent holds it: the memory, the parties at its desks, and the connections in its slots.
 class HeldChannel {
  public:
   struct End {
@@ -27,6 +27,17 @@ class HeldChannel {
     auto operator<=>(const End&) const = default;
   };
   using Ends = std::array<End, 2>;
+
+  struct Desk {
+    Party* party;  // null once the channel has gone on without it
+    SessionId session;
+    uint64_t name;  // 0 unless the guests take the slots
+    uint32_t lane;
+    std::shared_ptr<const base::Descriptor> bell{};  // while the channel takes newcomers
+    uint64_t told = 0;                               // a bit for each desk of the other side
+    bool is_mapped = false;
+  };
+  using Desks = std::array<std::vector<Desk>, 2>;  // by side
 
   // What all the channels of a host have in common.
   struct Commons {
@@ -61,10 +72,11 @@ class HeldChannel {
   // For a new channel. Sends both sides its memfd and the bells, which are by side.
   void grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor);
   // For one that an earlier agent made. It gives out no slot until `note_mapped` has come from both sides.
-  void adopt();
-  void adopt_sealed();
+  void adopt(Desks desks);
+  void adopt_sealed(Desks desks);
 
   [[nodiscard]] uint64_t id() const { return id_; }
+  // Each has the party of some desk. All of a side have one VM and one memory cgroup.
   [[nodiscard]] const Ends& ends() const { return ends_; }
   [[nodiscard]] Vm& vm(int side) const { return ends_[side].party->vm; }
   [[nodiscard]] bool is_enabled() const { return mapped_[0] && mapped_[1]; }
@@ -73,6 +85,24 @@ class HeldChannel {
   [[nodiscard]] bool is_claimed() const { return ends_[0].lane == wire::Offer::kLaneOfClaims; }
   Pool& pool() { return pool_; }
 
+  // These are in desks.cpp.
+  [[nodiscard]] const std::vector<Desk>& desks(int side) const { return desks_[side]; }
+  [[nodiscard]] std::optional<uint32_t> find_desk(int side, const Party& party, uint32_t lane = 0) const;
+  [[nodiscard]] bool has_party(int side, const Party& party) const;
+  // Null if its desk has ended.
+  [[nodiscard]] Party* party_of(const SlotEnd& end) const;
+  // While it takes newcomers, and that side has fewer than channel::kDesks.
+  void add_desk(int side, Party& party, uint32_t lane, base::Descriptor bell);
+  // Tells that party, or every one if it is null, of the desks that are new to it.
+  void introduce_to(const Party* only);
+  // Frees the agent's descriptors of the memfd and the bells.
+  void take_no_newcomers();
+  // An earlier agent gave these two their desks, and did not introduce them.
+  [[nodiscard]] bool may_never_meet(int side, uint32_t desk, uint32_t peers_desk) const;
+  [[nodiscard]] bool can_outlive(const Party& dead) const;
+  // For a desk whose process is dead or never had it, and that is not its side's last. `seal` is a new id.
+  void end_desk(int side, uint32_t number, uint64_t seal);
+
   // Whether one more connection fits. Now and then it frees the slots that both ends have left.
   bool make_room();
   [[nodiscard]] bool has_free_cell() const;
@@ -80,18 +110,18 @@ class HeldChannel {
   void count_joins();
   // Gives the pair a slot, at once or when both sides have mapped the channel. `make_room` must agree.
   void admit(const Pair& pair);
-  // That side has mapped the channel, or has called this agent and still has it.
-  void note_mapped(int side);
+  // That desk has mapped the channel, or has called this agent and still has it.
+  void note_mapped(int side, uint32_t desk);
   // These serve wire::Recall and wire::RecallSocket.
   void recall_peer(uint32_t slot, int asker);
   void recall_both(uint32_t slot, int asker);
-  void widen(const wire::Widen& message);
+  void widen(const Party& party, const wire::Widen& message);
   // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
   void grow_to(uint32_t blocks, int payer);
 
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
-  // For a side that has died since, with bytes unread. Its part of the seal is done again, for its heirs.
+  // For a process that has died since, with bytes unread. Its part of the seal is done again, for its heirs.
   void serve_heirs(const Party& dead, int side) const;
 
   // Recalls each slot with a ring whose unread bytes nobody has read since the last call, or whose writer has
@@ -129,7 +159,12 @@ class HeldChannel {
   void index_sockets(uint32_t slot);
   void forget_sockets(uint32_t slot);
   [[nodiscard]] bool has_room_for_errand() const;
-  void settle_adopted_slots(int side);
+  void settle_adopted_slots(int side, uint32_t desk);
+  [[nodiscard]] bool has_ended(int side, uint32_t desk) const;
+  void send_grant(uint32_t side, uint32_t number, uint32_t peers_desk);
+  void let_go_of_files();
+  // Returns a part for each desk that has not ended.
+  std::vector<Sealing::Part> seal_slots(const std::vector<uint32_t>& slots);
 
   Commons& commons_;
   uint64_t id_;
@@ -141,7 +176,11 @@ class HeldChannel {
   Pool pool_;
   std::shared_ptr<SlotRecalls> recalls_;  // until the seal
   std::array<std::shared_ptr<CrashNotice>, 2> crash_notices_{vm(0).crash_notice, vm(1).crash_notice};
-  std::array<uint64_t, 2> names_{};  // of the parties, if it is claimed
+  Desks desks_;
+  std::shared_ptr<const base::Descriptor> memfd_;                                  // while it takes newcomers
+  std::array<Claim, 2> kept_{Claim(vm(0).descriptors), Claim(vm(1).descriptors)};  // for that and the bells
+  std::weak_ptr<Barrier> clearings_;                                               // see Sealing::begin
+  bool is_adopted_ = false;
   std::array<bool, 2> mapped_{};
   std::vector<Pair> waiting_;
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out

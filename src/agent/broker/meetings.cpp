@@ -8,31 +8,70 @@ namespace {
 // A quiet process may take this long to make the calls that have it ask.
 constexpr std::chrono::seconds kPatience{10};
 
+// A family has the number of its first member's session.
+void join_family(Party& party, std::string kin) {
+  const auto sibling = std::ranges::find(party.vm.parties, kin, &Party::kin);
+  party.family = kin.empty() || sibling == party.vm.parties.end() ? party.session : (*sibling)->family;
+  party.kin = std::move(kin);
+}
+
 }  // namespace
 
-void Meetings::hear(Party& party, const wire::Meet& message) {
+void Meetings::hear(Party& party, const to_broker::AskedToMeet& asked) {
+  const wire::Meet& message = asked.message;
+  if (asked.own_name != 0 && std::exchange(by_name_[party.name = asked.own_name], &party) != &party) {
+    const bool may_share = asked.kinship.is_readable || policy_.wide_families;
+    join_family(party, may_share ? asked.kinship.traits : "");
+  }
   if (party.name == 0 || has_helpers(party.vm, party.vm) ||
       (message.name == party.name && message.may_be_itself == 0))
     return party.tell(wire::Decline{.name = message.name});
-  if (message.name == party.name) return introduce(party, party, message.netns == party.vm.netns_cookie);
-  if (Party* const partner = channels_.partner_named(party, message.name))
-    return introduce(party, *partner, true);
-  if (const auto wish = wishes_.extract({message.name, party.name})) {
-    if (const auto other = wish.mapped().party.lock())
-      return introduce(
-          party, *other,
-          message.netns == other->vm.netns_cookie && wish.mapped().netns == party.vm.netns_cookie);
+  if (message.name == party.name) return introduce(party, 0, party, message.netns);
+  party.asked_at = Clock::now();
+  Wish* const wish = note_wish(party, message);
+  const auto known = by_name_.find(message.name);
+  Party* const other = known != by_name_.end() ? known->second : channels_.partner_named(party, message.name);
+  if (other != nullptr && (channels_.are_acquainted(party, *other) ||
+                           wishes_.contains({other->vm.netns_cookie, party.vm.netns_cookie, other->name}))) {
+    if (wish != nullptr) wish->is_answered = true;
+    introduce(party, message.lane, *other, message.netns);
+  } else if (wish == nullptr) {
+    return party.tell(wire::Decline{.name = message.name});
   }
-  if (party.vm.offers->room() <= 0) return party.tell(wire::Decline{.name = message.name});
-  const Names names{party.name, message.name};
-  if (const auto same = wishes_.find(names); same != wishes_.end()) {
-    same->second.party = party.weak_from_this();
-    return;
+  for_each_wish(message.netns, party.vm.netns_cookie, [&](Wish& theirs, Party& asker) {
+    if (theirs.name != party.name || std::exchange(theirs.is_answered, true)) return;
+    introduce(asker, theirs.lane, party, party.vm.netns_cookie);
+  });
+}
+
+void Meetings::forget(const Party& party) {
+  if (const auto found = by_name_.find(party.name); found != by_name_.end() && found->second == &party)
+    by_name_.erase(found);
+}
+
+Meetings::Wish* Meetings::note_wish(Party& party, const wire::Meet& message) {
+  const Key key{party.vm.netns_cookie, message.netns, party.name};
+  auto found = wishes_.find(key);
+  if (found == wishes_.end()) {
+    if (party.vm.offers->room() <= 0) return nullptr;
+    const Clock::time_point ends_at = Clock::now() + kPatience;
+    found = wishes_.emplace(key, Wish{Claim(party.vm.offers, 1)}).first;
+    by_age_.emplace_back(ends_at, key);
+    if (by_age_.size() == 1) expire_later();
   }
-  const Clock::time_point ends_at = Clock::now() + kPatience;
-  wishes_.emplace(names, Wish{party.weak_from_this(), message.netns, Claim(party.vm.offers, 1), ends_at});
-  by_age_.emplace_back(ends_at, names);
-  if (by_age_.size() == 1) expire_later();
+  Wish& wish = found->second;
+  wish.party = party.weak_from_this();
+  wish.name = message.name;
+  wish.lane = message.lane;
+  wish.is_answered = false;
+  return &wish;
+}
+
+void Meetings::for_each_wish(uint64_t from, uint64_t to, const std::function<void(Wish&, Party&)>& visit) {
+  const auto end = wishes_.upper_bound({from, to, UINT64_MAX});
+  for (auto next = wishes_.lower_bound({from, to, 0}); next != end; ++next) {
+    if (const auto asker = next->second.party.lock()) visit(next->second, *asker);
+  }
 }
 
 bool Meetings::has_helpers(const Vm& one, const Vm& other) const {
@@ -46,13 +85,28 @@ void Meetings::note_helpers(Vm* vm) {
       [this](const HeldChannel& each) { return each.is_claimed() && has_helpers(each.vm(0), each.vm(1)); });
 }
 
-void Meetings::introduce(Party& one, Party& other, bool are_in_own_vms) {
-  const bool is_allowed = are_in_own_vms && one.vm.spec.tenant == other.vm.spec.tenant && !policy_.drained &&
-                          !one.vm.is_among(policy_.vms) && !other.vm.is_among(policy_.vms) &&
-                          !has_helpers(one.vm, other.vm);
-  if (is_allowed && channels_.provide(one, other)) return;
-  one.tell(wire::Decline{.name = other.name});
-  other.tell(wire::Decline{.name = one.name});
+void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
+  const bool is_allowed = netns == other.vm.netns_cookie && asker.vm.spec.tenant == other.vm.spec.tenant &&
+                          !policy_.drained && !asker.vm.is_among(policy_.vms) &&
+                          !other.vm.is_among(policy_.vms) && !has_helpers(asker.vm, other.vm);
+  if (!is_allowed || !channels_.provide(asker, lane, other)) {
+    // One that only asks for a lane can use the desk that it has.
+    if (is_allowed && lane != 0 && channels_.partner_named(asker, other.name) != nullptr) return;
+    asker.tell(wire::Decline{.name = other.name});
+    other.tell(wire::Decline{.name = asker.name});
+  } else if (asker.family != other.family) {
+    bring_siblings(asker, other);
+    bring_siblings(other, asker);
+  }
+}
+
+// They have named other processes of that VM, which are likely to be of the same family.
+void Meetings::bring_siblings(const Party& member, Party& other) {
+  for_each_wish(member.vm.netns_cookie, other.vm.netns_cookie, [&](Wish& wish, Party& sibling) {
+    if (&sibling != &member && sibling.family == member.family && !wish.is_answered &&
+        std::exchange(wish.family_met, other.family) != other.family)
+      channels_.provide(sibling, wish.lane, other);
+  });
 }
 
 // The other process may be on another host. The one that has asked is told of the next arrival.
@@ -61,10 +115,10 @@ void Meetings::expire_later() {
   timer_.async_wait([this](std::error_code cancelled) {
     if (cancelled) return;
     for (; !by_age_.empty() && by_age_.front().first <= Clock::now(); by_age_.pop_front()) {
-      const auto wish = wishes_.find(by_age_.front().second);
-      if (wish == wishes_.end() || wish->second.ends_at != by_age_.front().first) continue;
-      if (const auto party = wish->second.party.lock()) party->tell(wire::Far{.address_hash = 0});
-      wishes_.erase(wish);
+      const auto entry = wishes_.extract(by_age_.front().second);
+      const Wish& wish = entry.mapped();
+      if (const auto party = wish.party.lock(); party && !wish.is_answered && wish.family_met == SessionId{})
+        party->tell(wire::Far{.address_hash = 0});
     }
     if (!by_age_.empty()) expire_later();
   });

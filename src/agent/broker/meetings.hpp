@@ -1,5 +1,5 @@
-// Gives two processes a channel once each has named the other (wire::Meet). Their connections then take its
-// slots by themselves.
+// Gives two processes desks in a channel once each has asked for a process in the other's VM, and one has
+// named the other (wire::Meet). Their connections then take its slots by themselves.
 #pragma once
 
 #include <deque>
@@ -15,29 +15,38 @@ class Meetings {
   Meetings(asio::io_context& loop, ChannelTable& channels, const Policy& policy)
       : channels_(channels), policy_(policy), timer_(loop) {}
 
-  void hear(Party& party, const wire::Meet& message);
+  void hear(Party& party, const to_broker::AskedToMeet& asked);
+  void forget(const Party& party);
   // No ticket shows whether a connection has a conntrack helper, and it keeps one after the rule has gone. So
   // that VM's connections are offered from now on, or every VM's if it is null.
   void note_helpers(Vm* vm);
 
  private:
-  using Names = std::pair<uint64_t, uint64_t>;  // the asker's, and the other's
+  using Key = std::array<uint64_t, 3>;  // the asker's network namespace, the other's, and the asker's name
   struct Wish {
-    std::weak_ptr<Party> party;
-    uint64_t netns;  // of the other's socket
     Claim claim;
-    Clock::time_point ends_at;
+    std::weak_ptr<Party> party{};
+    uint64_t name = 0;  // these three are of its latest wire::Meet
+    uint32_t lane = 0;
+    bool is_answered = false;
+    SessionId family_met{};  // through a sibling
   };
 
-  void introduce(Party& one, Party& other, bool are_in_own_vms);
+  // Null if the VM has too many.
+  Wish* note_wish(Party& party, const wire::Meet& message);
+  void for_each_wish(uint64_t from, uint64_t to, const std::function<void(Wish&, Party&)>& visit);
+  // `netns` is where the asker's ticket puts the other.
+  void introduce(Party& asker, uint32_t lane, Party& other, uint64_t netns);
+  void bring_siblings(const Party& member, Party& other);
   [[nodiscard]] bool has_helpers(const Vm& one, const Vm& other) const;
   void expire_later();
 
   ChannelTable& channels_;
   const Policy& policy_;
   bool host_has_helpers_ = false;
-  std::map<Names, Wish> wishes_;
-  std::deque<std::pair<Clock::time_point, Names>> by_age_;
+  std::unordered_map<uint64_t, Party*> by_name_;  // those that have asked, by the kernel's word
+  std::map<Key, Wish> wishes_;
+  std::deque<std::pair<Clock::time_point, Key>> by_age_;
   asio::steady_timer timer_;
 };
 

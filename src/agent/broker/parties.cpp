@@ -35,6 +35,7 @@ void Parties::hear(const to_broker::Said& message, Party& party) {
 
 void Parties::hear(const to_broker::Ended& message, Party& party) {
   party.has_died = message.has_died;
+  party.has_exited = message.has_exited;
   end(party);
   local_(to_local::HangUp{message.session});
 }
@@ -42,18 +43,24 @@ void Parties::hear(const to_broker::Ended& message, Party& party) {
 // Recovery sends it before anything can end its sessions. A guest can call a channel with itself what it
 // likes, and must not pass for another process by that. So all its channels must give it one name.
 void Parties::hear(to_broker::Found message) {
-  const std::array sides{parties_.at(message.sessions[0]).get(), parties_.at(message.sessions[1]).get()};
-  const std::array known{sides[0]->name, sides[1]->name};
-  channels_.adopt(message.name, std::move(message.file), sides);
+  HeldChannel::Desks desks;
+  bool has_two_names = false;
   for (const int side : {0, 1}) {
-    if (known[side] == 0 || std::exchange(sides[side]->name, known[side]) == known[side]) continue;
-    channels_.seal_if([&](const HeldChannel& each) { return each.id() == message.name.id; });
+    for (const auto& [session, name, lane] : message.desks[side]) {
+      Party* const party = find(session);
+      if (party != nullptr && party->name == 0) party->name = name;
+      has_two_names |= party != nullptr && name != 0 && party->name != name;
+      desks[side].push_back({party, session, name, lane});
+    }
   }
+  channels_.adopt(message.name, std::move(message.file), std::move(desks));
+  if (has_two_names) channels_.seal_if([&](const HeldChannel& each) { return each.id() == message.name.id; });
 }
 
 void Parties::end(Party& party) {
   channels_.seal_all_of(party);
   pairing_.forget(party);
+  meetings_.forget(party);
   party.vm.parties.erase(&party);
   parties_.erase(SessionId(party.session));
   if (parties_.empty()) local_(to_local::WatchNetworks{false});

@@ -29,10 +29,7 @@ class Parties {
   }
   void hear(const to_broker::Resumed& /*message*/, Party& party) { channels_.resume(party); }
   void hear(const to_broker::Said& message, Party& party);
-  void hear(const to_broker::AskedToMeet& message, Party& party) {
-    if (message.own_name != 0) party.name = message.own_name;
-    meetings_.hear(party, message.message);
-  }
+  void hear(const to_broker::AskedToMeet& message, Party& party) { meetings_.hear(party, message); }
   void hear(const to_broker::HelpersFound& /*message*/, Vm& vm) { meetings_.note_helpers(&vm); }
   void hear(const to_broker::HostsHelpersFound& /*message*/) { meetings_.note_helpers(nullptr); }
   void hear(const to_broker::PortsKept& /*message*/) { seal_forbidden(); }

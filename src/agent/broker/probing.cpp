@@ -98,20 +98,19 @@ void Probing::send(const HeldChannel& channel, const Connections& connections, C
   std::erase_if(errands, [](const Errand& errand) { return errand.handle.expired(); });
   // A guest that repeats itself must not queue them without end.
   if (errands.size() > 4 * size_t{channel.slots()}) return;
-  for (const int side : {0, 1}) {
+  std::map<SessionId, std::vector<SlotEnd>> by_session;
+  for (const Connection& each : connections) {
+    const SlotEnd end = channel.end_of(each.slot, each.dialler);
+    if (const Party* party = channel.party_of(end); party != nullptr && each.is_settled)
+      by_session[party->session].push_back(end);
+  }
+  for (auto& [session, senders] : by_session) {
     std::vector<uint32_t> slots;
-    std::vector<SlotEnd> senders;
-    for (const Connection& each : connections) {
-      if (each.dialler != side || !each.is_settled) continue;
-      slots.push_back(each.slot);
-      senders.push_back(channel.end_of(each.slot, side));
-    }
-    if (senders.empty()) continue;
+    for (const SlotEnd& end : senders) slots.push_back(end.slot);
     auto handle = std::make_shared<std::shared_ptr<ChannelFile>>(channel.file());
     errands.push_back({handle, Clock::now(), std::move(slots)});
-    commons_.local(to_local::Probe{channel.ends()[side].party->session, channel.id(),
-                                   KeptSlots({handle, handle->get()}), std::move(senders),
-                                   static_cast<uint32_t>(patience / 1ms)});
+    commons_.local(to_local::Probe{session, channel.id(), KeptSlots({handle, handle->get()}),
+                                   std::move(senders), static_cast<uint32_t>(patience / 1ms)});
   }
 }
 

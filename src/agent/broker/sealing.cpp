@@ -4,51 +4,63 @@
 
 namespace nearwire::agent {
 
-void Sealing::begin(uint64_t channel, const std::shared_ptr<ChannelFile>& file, uint32_t slots,
-                    std::array<Side, 2> sides) {
-  const std::array departures{sides[0].party.vm.seals_under_way(), sides[1].party.vm.seals_under_way()};
-  Seal& seal = seals_.emplace(channel, Seal{departures, file, slots, asio::steady_timer(loop_, kLongest)})
+void Sealing::begin(uint64_t id, const std::shared_ptr<ChannelFile>& file, Extent extent,
+                    std::vector<Part> parts, const std::shared_ptr<Barrier>& clearings) {
+  const bool is_whole = extent.dead == nullptr;
+  Seal& seal = seals_
+                   .emplace(id, Seal{{},
+                                     file,
+                                     std::move(extent),
+                                     is_whole ? nullptr : clearings,
+                                     asio::steady_timer(loop_, kLongest)})
                    .first->second;
-  for (const int side : {0, 1}) {
+  if (is_whole && clearings) {
+    ++seal.awaited;
+    clearings->then([this, id] { advance(id, [](Seal& same) { --same.awaited; }); });
+  }
+  for (Part& part : parts) {
+    auto [party, side, desk, ends] = std::move(part);
+    const std::shared_ptr<Barrier> departure = seal.departures.emplace_back(party->vm.seals_under_way());
     std::shared_ptr<Barrier> recalls;
-    if (!sides[side].ends.empty()) {
+    if (!ends.empty()) {
       // The search for a dead process's heirs holds up its peer only if they would inherit a run.
       const auto has_run = [](const SlotEnd& end) { return end.shared().run() != channel::Run::kNone; };
-      const int awaited =
-          !sides[side].party.has_died || std::ranges::any_of(sides[side].ends, has_run) ? 1 : 0;
-      seal.recalling_sides += awaited;
+      const int awaited = !party->has_died || std::ranges::any_of(ends, has_run) ? 1 : 0;
+      seal.awaited += awaited;
       recalls = std::make_shared<Barrier>(loop_);
-      sides[side].party.vm.recalled.add(sides[side].ends, *recalls);
-      const auto own_departure = sides[side].party.vm.supplier == nullptr ? departures[side] : nullptr;
-      recalls->then([this, channel, awaited, own_departure] {
-        advance(channel, [awaited](Seal& same) { same.recalling_sides -= awaited; });
+      party->vm.recalled.add(ends, *recalls);
+      recalls->then([this, id, awaited, own_departure = party->vm.supplier == nullptr ? departure : nullptr] {
+        advance(id, [awaited](Seal& same) { same.awaited -= awaited; });
       });
     }
-    local_(to_local::BeginSeal{sides[side].party.session, KeptSlots(file, std::move(recalls)),
-                               std::move(sides[side].ends), channel, side});
+    local_(to_local::BeginSeal{party->session, KeptSlots(file, std::move(recalls)), std::move(ends), id, side,
+                               desk});
   }
-  seal.timer.async_wait([this, channel](std::error_code cancelled) {
-    if (!cancelled) advance(channel, [](Seal& late) { late.is_overdue = true; });
+  seal.timer.async_wait([this, id](std::error_code cancelled) {
+    if (!cancelled) advance(id, [](Seal& late) { late.is_overdue = true; });
   });
-  advance(channel, [](Seal&) {});
+  advance(id, [](Seal&) {});
 }
 
-void Sealing::advance(uint64_t channel, const std::function<void(Seal&)>& change) {
-  const auto found = seals_.find(channel);
+void Sealing::advance(uint64_t id, const std::function<void(Seal&)>& change) {
+  const auto found = seals_.find(id);
   if (found == seals_.end()) return;
   Seal& seal = found->second;
   change(seal);
-  if (!seal.is_announced && (seal.is_overdue || seal.recalling_sides == 0)) announce(channel, seal);
+  if (!seal.is_announced && (seal.is_overdue || seal.awaited == 0)) announce(id, seal);
   if (seal.is_announced && (seal.is_marked || seal.is_overdue)) seals_.erase(found);
 }
 
-void Sealing::announce(uint64_t channel, Seal& seal) {
+void Sealing::announce(uint64_t id, Seal& seal) {
   seal.is_announced = true;
-  finish_seal(seal.file->memory(), seal.slots);
-  local_(to_local::EndSeal{channel});
-  file_errands_.add(
-      [file = seal.file] { file->mark_sealed(); },
-      [this, channel](const auto&) { advance(channel, [](Seal& marked) { marked.is_marked = true; }); });
+  const auto& [slots, dead] = seal.extent;
+  seal.is_marked = dead != nullptr;
+  seal.is_marked ? finish_desk(seal.file->memory(), *dead, slots)
+                 : finish_seal(seal.file->memory(), slots.size());
+  local_(to_local::EndSeal{id});
+  if (seal.is_marked) return;
+  file_errands_.add([file = seal.file] { file->mark_sealed(); },
+                    [this, id](const auto&) { advance(id, [](Seal& marked) { marked.is_marked = true; }); });
 }
 
 }  // namespace nearwire::agent

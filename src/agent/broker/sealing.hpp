@@ -1,9 +1,9 @@
-// The end of a channel, from the moment that its rings are sealed:
+// The end of a channel, or of one dead desk's slots, from the moment that the rings are sealed:
 //
-//   1. Each side's errands recall the runs of its ends, from its heirs' descriptors if it has died.
-//   2. The rings that still owe bytes are frozen, or stranded if nobody is left to send those. The header is
-//      sealed, and both processes are woken.
-//   3. Another errand marks the memfd as sealed, for the hypervisor.
+//   1. Each desk's errands recall the runs of its ends, from its heirs' descriptors if it has died.
+//   2. The rings that still owe bytes are frozen, or stranded if nobody is left to send those. A channel's
+//      header is sealed, and the processes are woken.
+//   3. Another errand marks a channel's memfd as sealed, for the hypervisor.
 //
 // A VM's departure is confirmed only after its own part of step 1 and both other steps. A VM may not hold up
 // its peer, so if step 1 is slow, the seal goes on after kLongest. The slow side's bytes then come late.
@@ -25,38 +25,46 @@ class Sealing {
  public:
   static constexpr std::chrono::milliseconds kLongest{1000};
 
-  struct Side {
-    Party& party;                 // which may end at once afterwards
+  struct Part {
+    Party* party;  // which may end at once afterwards
+    int side;
+    uint32_t desk;
     std::vector<SlotEnd> ends{};  // to recall
+  };
+  struct Extent {
+    std::vector<uint32_t> slots;    // for a channel, all that have ever been given out
+    channel::Desk* dead = nullptr;  // null for a channel
   };
 
   Sealing(asio::io_context& loop, const to_local::Line& local, const Errands& file_errands)
       : loop_(loop), local_(local), file_errands_(file_errands) {}
 
-  // `slots` is how many have ever been given out.
-  void begin(uint64_t channel, const std::shared_ptr<ChannelFile>& file, uint32_t slots,
-             std::array<Side, 2> sides);
+  // `id` is the channel's, or a new one for a desk. A desk's seal keeps `clearings` until step 2, and a
+  // channel's waits for it.
+  void begin(uint64_t id, const std::shared_ptr<ChannelFile>& file, Extent extent, std::vector<Part> parts,
+             const std::shared_ptr<Barrier>& clearings);
 
  private:
   struct Seal {
-    std::array<std::shared_ptr<Barrier>, 2> departures;  // the last to go, when nothing is mapped any more
+    std::vector<std::shared_ptr<Barrier>> departures;  // the last to go, when nothing is mapped any more
     std::shared_ptr<ChannelFile> file;
-    uint32_t slots;
+    Extent extent;
+    std::shared_ptr<Barrier> clearings;
     asio::steady_timer timer;
-    int recalling_sides = 0;
+    int awaited = 0;
     bool is_announced = false;
     bool is_marked = false;
     bool is_overdue = false;
   };
 
   // Does nothing if the seal has ended.
-  void advance(uint64_t channel, const std::function<void(Seal&)>& change);
-  void announce(uint64_t channel, Seal& seal);
+  void advance(uint64_t id, const std::function<void(Seal&)>& change);
+  void announce(uint64_t id, Seal& seal);
 
   asio::io_context& loop_;
   const to_local::Line& local_;
   const Errands& file_errands_;
-  std::unordered_map<uint64_t, Seal> seals_;  // by channel
+  std::unordered_map<uint64_t, Seal> seals_;
 };
 
 }  // namespace nearwire::agent

@@ -61,12 +61,12 @@ void SlotRecalls::recall_runs(const Ends& ends) {
 
 void SlotRecalls::recall(const SlotEnd& end, const std::function<void(SlotRecalls&)>& then) {
   const Key key(end.slot, end.side);
-  if (!under_way_.insert(key).second) return then(*this);
+  const Party* const party = party_of_(end);
+  if (party == nullptr || !under_way_.insert(key).second) return then(*this);
   // The slot must not be another connection's by the time of `then`.
   ++file_->slot_errands;
   auto errand = std::make_shared<Barrier>(loop_);
-  const Party& party = *parties_[end.side];
-  party.vm.recalled.add({end}, *errand);
+  party->vm.recalled.add({end}, *errand);
   errand->then([weak = weak_from_this(), key, then] {
     const auto self = weak.lock();
     if (!self) return;
@@ -74,13 +74,14 @@ void SlotRecalls::recall(const SlotEnd& end, const std::function<void(SlotRecall
     then(*self);
     --self->file_->slot_errands;
   });
-  party.local(to_local::Recall{party.session, KeptSlots(file_, std::move(errand)), end});
+  party->local(to_local::Recall{party->session, KeptSlots(file_, std::move(errand)), end});
 }
 
 void SlotRecalls::wake(const Ends& ends) const {
   for (const SlotEnd& end : ends) {
-    const Party& party = *parties_[end.side];
-    if (!end.shared().has_left()) party.local(to_local::Wake{party.session, KeptSlots(file_), end});
+    const Party* const party = party_of_(end);
+    if (party != nullptr && !end.shared().has_left())
+      party->local(to_local::Wake{party->session, KeptSlots(file_), end});
   }
 }
 

@@ -14,10 +14,11 @@ namespace nearwire::agent {
 // It lasts until its channel is sealed, which recalls all that is left.
 class SlotRecalls : public std::enable_shared_from_this<SlotRecalls> {
  public:
-  using Ends = std::array<SlotEnd, 2>;  // of one slot, by side
+  using Ends = std::array<SlotEnd, 2>;                          // of one slot, by side
+  using PartyOf = std::function<const Party*(const SlotEnd&)>;  // null if its desk has ended
 
-  SlotRecalls(asio::io_context& loop, std::shared_ptr<ChannelFile> file, std::array<Party*, 2> parties)
-      : loop_(loop), file_(std::move(file)), parties_(parties) {}
+  SlotRecalls(asio::io_context& loop, std::shared_ptr<ChannelFile> file, PartyOf party_of)
+      : loop_(loop), file_(std::move(file)), party_of_(std::move(party_of)) {}
 
   // Seals the slot, recalls the run of the end that is not `asker`, and wakes both.
   void recall_peer(const Ends& ends, uint32_t asker);
@@ -41,7 +42,7 @@ class SlotRecalls : public std::enable_shared_from_this<SlotRecalls> {
 
   asio::io_context& loop_;
   std::shared_ptr<ChannelFile> file_;
-  std::array<Party*, 2> parties_;
+  PartyOf party_of_;
   std::set<Key> under_way_;
   std::map<Key, uint32_t> stuck_;  // the read position in each such writer's ring
   std::map<Key, uint32_t> stuck_before_;

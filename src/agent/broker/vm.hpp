@@ -117,7 +117,11 @@ struct Party : std::enable_shared_from_this<Party> {
   std::shared_ptr<MemoryGroup> memory_group;  // known before it has an offer or a channel
   Clock::time_point began = Clock::now();     // and so the VM has been here since
   bool has_died = false;
-  uint64_t name = 0;  // by its tickets, once it has a channel by them or has asked for one
+  bool has_exited = false;     // and not just closed its session
+  uint64_t name = 0;           // by its tickets, once it has a channel by them or has asked for one
+  Clock::time_point asked_at;  // to meet anybody
+  SessionId family = session;
+  std::string kin;  // what its family has in common. Empty if it has none
 };
 
 }  // namespace nearwire::agent

@@ -2,6 +2,8 @@
 // orphans share. Either can be repeated.
 #pragma once
 
+#include <span>
+
 #include "protocol/channel/layout.hpp"
 
 namespace nearwire::agent {
@@ -12,5 +14,7 @@ void seal_slot(channel::Channel& memory, uint32_t slot);
 // Settles where each unread byte of the first `slots` will be read, says so in the header, and wakes the
 // futex sleepers. The rings must be sealed.
 void finish_seal(channel::Channel& memory, uint32_t slots);
+// The same for a dead process's slots alone, which it marks for their other ends.
+void finish_desk(channel::Channel& memory, channel::Desk& dead, std::span<const uint32_t> slots);
 
 }  // namespace nearwire::agent

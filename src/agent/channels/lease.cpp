@@ -18,11 +18,20 @@ std::string LeaseSigner::make_key() {
 LeaseSigner::LeaseSigner(const std::string& key) {
   static_assert(sizeof key_ == crypto_shorthash_KEYBYTES);
   sodium_hex2bin(key_.data(), key_.size(), key.data(), key.size(), nullptr, nullptr, nullptr);
-  id_ = static_cast<uint32_t>(sign(0, channel::kSlots, 0, {})) | 1;
+  id_ = static_cast<uint32_t>(sign(0, channel::kSlots, 0, Lease::End{})) | 1;
 }
 
 uint64_t LeaseSigner::sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const {
-  const std::array<uint64_t, 6> facts{channel_id, slot, side, end.cookie, end.ports[0], end.ports[1]};
+  return hash_of({channel_id, slot, side, end.cookie, end.ports[0], end.ports[1]});
+}
+
+uint64_t LeaseSigner::sign(uint64_t channel_id, uint32_t side, uint32_t desk,
+                           const channel::Occupant& note) const {
+  return hash_of(
+      {channel_id, channel::kSlots + desk, side, note.name, static_cast<uint32_t>(note.pid), note.lane});
+}
+
+uint64_t LeaseSigner::hash_of(const std::array<uint64_t, 6>& facts) const {
   std::array<unsigned char, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts,
                    key_.data());

@@ -39,8 +39,12 @@ class LeaseSigner {
   // An end that does not bear this key's signature has no cookie and no ports. The most that a guest can do
   // is to bring back an earlier connection of the same slot, which was its own.
   [[nodiscard]] Lease read(const channel::Channel& memory, uint64_t channel_id, uint32_t slot) const;
+  // The proof for the note of that desk.
+  [[nodiscard]] uint64_t sign(uint64_t channel_id, uint32_t side, uint32_t desk,
+                              const channel::Occupant& note) const;
 
  private:
+  [[nodiscard]] uint64_t hash_of(const std::array<uint64_t, 6>& facts) const;
   [[nodiscard]] uint64_t sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const;
 
   std::array<unsigned char, 16> key_{};

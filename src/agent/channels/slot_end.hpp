@@ -10,11 +10,15 @@ namespace nearwire::agent {
 
 class Barrier;
 
+// The name of a desk of which the agent knows nothing. No ticket has it.
+inline constexpr uint64_t kNoName = ~uint64_t{1};
+
 struct SlotEnd {
   [[nodiscard]] channel::End& shared() const { return memory->end(slot, side); }
   [[nodiscard]] channel::End& peer() const { return memory->end(slot, 1 - side); }
   [[nodiscard]] channel::Ring& incoming() const { return memory->slots[slot].ring[side]; }
   [[nodiscard]] channel::Ring& outgoing() const { return memory->slots[slot].ring[1 - side]; }
+  [[nodiscard]] bool has_peer_died() const { return memory->desk(1 - side, peers_desk).has_died(); }
 
   channel::Channel* memory;
   uint32_t slot;
@@ -23,6 +27,8 @@ struct SlotEnd {
   // If guests take the slots, the cookie is only their word. The socket's ticket must then have these: its
   // own process's and the other side's.
   std::array<uint64_t, 2> names{};
+  uint32_t desk = 0;
+  uint32_t peers_desk = 0;
 };
 
 // While it lives, the channel stays mapped and none of its slots is given out again. The local part lets go

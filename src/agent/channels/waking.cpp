@@ -41,8 +41,8 @@ BellFoundry::BellFoundry(base::Descriptor inherited) {
   netns_ = netns;
 }
 
-std::array<base::Descriptor, 2> BellFoundry::make_two() const {
-  return base::in_netns(netns_.get().get(), [] { return std::array{make_bell(), make_bell()}; });
+base::Descriptor BellFoundry::make() const {
+  return base::in_netns(netns_.get().get(), make_bell);
 }
 
 void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {

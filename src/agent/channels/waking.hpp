@@ -1,7 +1,6 @@
 // How the agent wakes a process: by a bell, or by a ring's futex.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <future>
 
@@ -20,7 +19,7 @@ class BellFoundry {
 
   // Returns the namespace, or throws if it cannot be made.
   int await() const { return netns_.get().get(); }
-  [[nodiscard]] std::array<base::Descriptor, 2> make_two() const;
+  [[nodiscard]] base::Descriptor make() const;
 
  private:
   // Making it waits for the kernel's lock on links, and a new worker may have errors to give meanwhile.

@@ -172,6 +172,7 @@ void Host::apply_adjustments() {
   policy.drained |= is_on_tcp_for_trial_;
   policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
   policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
+  policy.wide_families = settings_.wide_families;
   policy.first_exchange = settings_.tcp_first_exchange;
   save_own_records();
   broker_.parties.enforce(std::move(policy));

@@ -168,6 +168,7 @@ const Key& key_named(const std::string& name) {
       {"budget", single(&Settings::budget, size_or_auto)},
       {"cgroup", single(&Settings::cgroup, absolute_path_or_none)},
       {"homes", single(&Settings::homes, truth)},
+      {"wide_families", single(&Settings::wide_families, truth)},
       {"probe_seconds", {false, assign_probe_seconds}},
       {"restart_seconds", {false, assign_restart_seconds}},
       {"tcp.vms", list(&Settings::tcp_vms, vm_name)},

@@ -22,6 +22,7 @@ struct Settings {
   std::string cgroup;
   uint32_t probe_seconds = 30;
   bool homes = true;
+  bool wide_families = false;
   uint32_t restart_seconds = 60;
   std::vector<std::string> tcp_vms;
   std::vector<uint16_t> tcp_ports;
@@ -40,10 +41,10 @@ struct Settings {
   uint32_t fleet_directory_hosts = fleet::kDirectoryHosts;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, cgroup, probe_seconds, homes,
-                                                restart_seconds, tcp_vms, tcp_ports, tcp_first_exchange,
-                                                discovery_enabled, discovery_folder, discovery_tenant,
-                                                containers_by_default, metrics_listen, log_level,
-                                                fleet_listen, fleet_peers, fleet_key_file,
+                                                wide_families, restart_seconds, tcp_vms, tcp_ports,
+                                                tcp_first_exchange, discovery_enabled, discovery_folder,
+                                                discovery_tenant, containers_by_default, metrics_listen,
+                                                log_level, fleet_listen, fleet_peers, fleet_key_file,
                                                 fleet_second_key_file, fleet_partition_ms,
                                                 fleet_directory_hosts)
 

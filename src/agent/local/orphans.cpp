@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agent/channels/ending.hpp"
+#include "agent/channels/occupants.hpp"
 #include "agent/local/recalls.hpp"
 #include "base/log.hpp"
 #include "protocol/channel/host.hpp"
@@ -12,24 +13,50 @@ namespace {
 
 using channel::Header;
 
-constexpr pid_t kUnderOtherKernel = -1;
-
 bool is_sealed(const channel::Channel& memory) {
   return (memory.header.state.load() & Header::kSealed) != 0;
 }
 
-// A survey names a process by another thread if its first has ended.
-bool is_side_of(const Process& process, pid_t side) {
-  return side == process.pid() || side == process.thread_group();
+// One desk of a channel that an earlier agent made.
+struct Place {
+  uint32_t side;
+  uint32_t desk;
+  pid_t pid;
+
+  // A desk that has been cleared needs nothing more.
+  [[nodiscard]] bool has_died(channel::Channel& memory) const {
+    return pid != kUnknownProcess && (memory.desk(side, desk).state.load() & channel::Desk::kCleared) == 0 &&
+           Process(pid).is_ending();
+  }
+};
+
+std::vector<Place> places_in(const ChannelName& name, const channel::Channel& memory,
+                             const LeaseSigner& signer) {
+  const Occupants occupants = read_occupants(name, memory, signer);
+  std::vector<Place> places;
+  for (const uint32_t side : {0U, 1U}) {
+    for (uint32_t desk = 0; desk < occupants[side].size(); ++desk)
+      places.push_back({side, desk, occupants[side][desk].pid});
+  }
+  return places;
 }
 
-std::vector<SlotEnd> ends_of(uint32_t side, const ChannelName& name, channel::Channel& memory,
+std::vector<SlotEnd> ends_at(const Place& place, const ChannelName& name, channel::Channel& memory,
                              const LeaseSigner& signer) {
+  const Occupants occupants = read_occupants(name, memory, signer);
+  const bool is_claimed = name.names[0] != 0;
+  const uint32_t side = place.side;
   std::vector<SlotEnd> ends;
   for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot) {
-    const uint64_t cookie = name.names[0] != 0 ? memory.end(slot, side).cookie
-                                               : signer.read(memory, name.id, slot).ends[side].cookie;
-    ends.push_back({&memory, slot, side, cookie, {name.names[side], name.names[1 - side]}});
+    const channel::Cell cell{is_claimed ? memory.cell(slot).load() : 0};
+    const auto name_at = [&](uint32_t which) {
+      return cell.desk(which) < occupants[which].size() ? occupants[which][cell.desk(which)].name : kNoName;
+    };
+    if (cell.desk(side) != place.desk) continue;
+    const uint64_t cookie =
+        is_claimed ? memory.end(slot, side).cookie : signer.read(memory, name.id, slot).ends[side].cookie;
+    ends.push_back(
+        {&memory, slot, side, cookie, {name_at(side), name_at(1 - side)}, place.desk, cell.desk(1 - side)});
   }
   return ends;
 }
@@ -38,7 +65,7 @@ std::vector<SlotEnd> ends_of(uint32_t side, const ChannelName& name, channel::Ch
 // heirs'.
 class HeirSearch {
  public:
-  void recall(const ChannelName& name, uint32_t dead, std::vector<SlotEnd> ends,
+  void recall(const ChannelName& name, const Place& dead, std::vector<SlotEnd> ends,
               std::shared_ptr<void> memory) {
     std::erase_if(ends, [](const SlotEnd& end) {
       return end.cookie == kNoCookie ||
@@ -46,8 +73,9 @@ class HeirSearch {
     });
     const Clock::time_point began = Clock::now();
     if (ends.empty() || left_ <= Clock::duration()) return;
-    const Heirs& heirs = heirs_.try_emplace(name.netns[dead], heirs_in(name.netns[dead])).first->second;
-    auto work = [pid = name.pids[dead], heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
+    const Heirs& heirs =
+        heirs_.try_emplace(name.netns[dead.side], heirs_in(name.netns[dead.side])).first->second;
+    auto work = [pid = dead.pid, heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
       recall_from_heirs(Process(pid), heirs, ends);
       memory.reset();
     };
@@ -61,7 +89,7 @@ class HeirSearch {
   base::JobQueue queue_;
 };
 
-// The steps of broker/sealing.hpp, for the one process's sides. The same is done in the other's VM.
+// The steps of broker/sealing.hpp, for the one process's desks. The same is done for the others.
 // False if some recall is unfinished. A peer could name any socket in a lease, so an end that does not bear
 // this agent's signature is left to its guest.
 bool seal_channel(const Process& process, const ChannelName& name,
@@ -70,24 +98,25 @@ bool seal_channel(const Process& process, const ChannelName& name,
   channel::Channel& memory = *mapped;
   memory.grants.unfinished.fetch_or(channel::Grants::kEnding);
   const uint32_t slots = channel::slots_ever_given(memory);
-  std::array<bool, 2> has_died{};
-  for (const int side : {0, 1}) {
-    has_died[side] = !is_sealed(memory) && slots > 0 && name.pids[side] != kUnderOtherKernel &&
-                     Process(name.pids[side]).is_ending();
-    if (has_died[side]) memory.header.state.fetch_or(Header::died(side));
+  const std::vector<Place> places = places_in(name, memory, signer);
+  std::vector<bool> has_died;
+  for (const Place& place : places) {
+    has_died.push_back(!is_sealed(memory) && slots > 0 && place.has_died(memory));
+    if (has_died.back()) memory.desk(place.side, place.desk).state.fetch_or(channel::Desk::kDied);
   }
-  for (uint32_t slot = 0; slot < slots; ++slot) seal_slot(memory, slot);
+  for (uint32_t slot = 0; slot < slots; ++slot) {
+    seal_slot(memory, slot);
+    if (is_sealed(memory)) continue;
+    for (const int side : {0, 1}) memory.end(slot, side).is_borrowed.store(0);  // a dead agent's loans
+  }
   bool is_finished = true;
-  for (const uint32_t side : {0U, 1U}) {
-    if (!has_died[side] && !is_side_of(process, name.pids[side])) continue;
-    const std::vector<SlotEnd> ends = ends_of(side, name, memory, signer);
-    for (const SlotEnd& end : ends) {
-      if (!is_sealed(memory)) end.shared().is_borrowed.store(0);  // a dead agent's loans
-    }
-    if (has_died[side]) {
-      search.recall(name, side, ends, mapped);
-    } else {
-      is_finished &= recall_ends(process, ends, Scope::kChannel).empty();
+  const pid_t group = process.thread_group();  // a survey names it by another thread if its first has ended
+  for (size_t index = 0; index < places.size(); ++index) {
+    const Place& place = places[index];
+    if (has_died[index]) {
+      search.recall(name, place, ends_at(place, name, memory, signer), mapped);
+    } else if (place.pid == process.pid() || place.pid == group) {
+      is_finished &= recall_ends(process, ends_at(place, name, memory, signer), Scope::kChannel).empty();
     }
   }
   finish_seal(memory, slots);
@@ -97,7 +126,7 @@ bool seal_channel(const Process& process, const ChannelName& name,
 }  // namespace
 
 bool seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer) {
-  ChannelName name{.id = DeviceChannel::kIdInLeases, .pids = {kUnderOtherKernel, kUnderOtherKernel}};
+  ChannelName name{.id = DeviceChannel::kIdInLeases, .pids = {kUnknownProcess, kUnknownProcess}};
   name.pids.at(orphan.side) = orphan.pid;
   HeirSearch search;
   return seal_channel(Process(orphan.pid), name, {orphan.file, &orphan.file->memory()}, signer, search);
@@ -137,12 +166,12 @@ void seal_kept(const Process& keeper, const std::unordered_set<ino_t>& adopted, 
   for (const Process::Memfd& memfd : keeper.memfds()) {
     const auto name = adopted.contains(memfd.inode) ? std::nullopt : ChannelName::parse(memfd.name);
     if (!name || name->layout_version != channel::kLayoutVersion) continue;
-    for (const uint32_t side : {0U, 1U}) {
-      if (!Process(name->pids[side]).is_ending()) continue;
-      const std::shared_ptr memory = map_foreign_memfd<channel::Channel>(keeper.open(memfd).get());
-      if (!memory) break;
-      // If it is sealed, that side may have died since.
-      is_sealed(*memory) ? search.recall(*name, side, ends_of(side, *name, *memory, signer), memory)
+    const std::shared_ptr memory = map_foreign_memfd<channel::Channel>(keeper.open(memfd).get());
+    if (!memory) continue;
+    for (const Place& place : places_in(*name, *memory, signer)) {
+      if (!place.has_died(*memory)) continue;
+      // If it is sealed, that process may have died since.
+      is_sealed(*memory) ? search.recall(*name, place, ends_at(place, *name, *memory, signer), memory)
                          : void(seal_channel(keeper, *name, memory, signer, search));
     }
   }

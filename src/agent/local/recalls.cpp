@@ -78,7 +78,7 @@ bool owes_bytes(const SlotEnd& writer) {
 
 // The socket's events once a dead peer's FIN or reset has come. If none does, a forked child has its socket.
 short await_dead_peers_end(int socket, const SlotEnd& end, Clock::time_point closed_by) {
-  if ((end.memory->header.state.load() & Header::died(1 - static_cast<int>(end.side))) == 0) return 0;
+  if (!end.has_peer_died()) return 0;
   if (end.peer().has_ended.load() != 0) return 0;  // behind its own FIN, TCP gives EPIPE too
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
   pollfd polled{socket, POLLRDHUP, 0};
@@ -192,9 +192,9 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
   };
   if (!with_own_descriptors(recall_all)) return ends;
   if (has_had_all || !process.is_ending()) return unfinished;
-  channel::Header& header = ends.front().memory->header;
-  if ((header.state.load() & Header::kSealed) == 0)
-    header.state.fetch_or(Header::died(static_cast<int>(ends.front().side)));
+  const SlotEnd& any = ends.front();
+  if ((any.memory->header.state.load() & Header::kSealed) == 0)
+    any.memory->desk(any.side, any.desk).state.fetch_or(channel::Desk::kDied);
   if (heirs.valid()) recall_from_heirs(process, heirs, ends);
   return {};
 }

@@ -21,7 +21,7 @@ Heirs heirs_in(ino_t netns);
 
 // Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the
 // wire::kRingsMark off their sockets as far as the runs allow. If the process is ending, it sets
-// channel::Header::died, and turns to any `heirs`. Returns the ends whose unread bytes need another try.
+// channel::Desk::kDied, and turns to any `heirs`. Returns the ends whose unread bytes need another try.
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
                                  const Heirs& heirs = {});
 

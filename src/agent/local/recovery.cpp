@@ -3,6 +3,7 @@
 #include <list>
 #include <mutex>
 
+#include "agent/channels/occupants.hpp"
 #include "agent/local/local.hpp"
 #include "agent/local/orphans.hpp"
 #include "agent/processes/keeper.hpp"
@@ -151,8 +152,17 @@ void Local::act(to_local::Recover& message) {
     for (FoundGuest& guest : surveys.at(&site)->guests) {
       for (const auto& [name, memfd, file] : guest.channels) {
         if (!file || !counted.insert(memfd.inode).second) continue;
-        if (const Session* const session = absent_session_for(site, guest))
-          broker_(to_broker::FoundSealed{session->id(), name.id, file, name.pids[0] == guest.task ? 0 : 1});
+        const Occupants occupants = read_occupants(name, file->memory(), signer_);
+        const int side = std::ranges::count(occupants[0], guest.task, &channel::Occupant::pid) != 0 ? 0 : 1;
+        const Session* const session = absent_session_for(site, guest);
+        if (session == nullptr) continue;
+        to_broker::FoundSealed sealed_channel{session->id(), name.id, file, side, {}};
+        for (const int each : {0, 1}) {
+          for (const channel::Occupant& one : occupants[each])
+            sealed_channel.desks[each].push_back(
+                {one.pid == guest.task ? session->id() : SessionId{}, one.name, one.lane});
+        }
+        broker_(std::move(sealed_channel));
       }
     }
     count(*surveys.at(&site), site.name);
@@ -177,36 +187,55 @@ Session* Local::absent_session_for(Site& site, FoundGuest& guest) {
 }
 
 std::unordered_set<ino_t> Local::find_channels(const Surveys& surveys) {
-  struct Holder {
-    Site* site;
-    FoundGuest* guest;
-    const FoundChannel* found;
+  struct Holders {
+    const FoundChannel* found = nullptr;  // with its file
+    std::map<pid_t, std::pair<Site*, FoundGuest*>> by_process;
   };
-  // Only the two processes in its name count: their forked children may have a channel mapped too.
-  std::map<ino_t, std::array<std::optional<Holder>, 2>> holders;
+  std::map<ino_t, Holders> channels;
   for (const auto& [site, survey] : surveys) {
     for (FoundGuest& guest : survey->guests) {
-      if (!guest.files) continue;
       for (const FoundChannel& found : guest.channels) {
-        for (const int side : {0, 1}) {
-          if (found.name.pids[side] == guest.task) holders[found.memfd.inode][side] = {site, &guest, &found};
-        }
+        channels[found.memfd.inode].by_process[guest.task] = {site, &guest};
+        if (found.file) channels[found.memfd.inode].found = &found;
       }
     }
   }
+  // Only the processes of its desks count: their forked children may have a channel mapped too. Each must
+  // still have it, unless its desk has been cleared or it never took that.
+  const auto find_desks = [this](const Holders& holders, to_broker::Found& message) {
+    const Occupants occupants = read_occupants(message.name, message.file->memory(), signer_);
+    for (const uint32_t side : {0U, 1U}) {
+      const Site* site = nullptr;
+      for (const channel::Occupant& each : occupants[side]) {
+        channel::Desk& shared = message.file->memory().desk(side, message.desks[side].size());
+        const auto holder = holders.by_process.find(each.pid);
+        auto& desk = message.desks[side].emplace_back(to_broker::Found::Desk{{}, each.name, each.lane});
+        if (holder == holders.by_process.end()) {
+          if ((shared.state.load() & channel::Desk::kCleared) == 0 && shared.known.load() != 0) return false;
+          continue;
+        }
+        if (shared.state.load() != 0 || !holder->second.second->files) return false;
+        const auto [its_site, guest] = holder->second;
+        const Session* const session =
+            site == nullptr || site == its_site ? absent_session_for(*its_site, *guest) : nullptr;
+        if (session == nullptr) return false;
+        desk.session = session->id();
+        site = its_site;
+      }
+      if (site == nullptr) return false;
+    }
+    return true;
+  };
   std::unordered_set<ino_t> inodes;
   std::unordered_set<uint64_t> ids;
-  for (const auto& [inode, by_side] : holders) {
-    const auto& [one, other] = by_side;
-    if (!one || !other || !one->found->file || !is_open(*one->found->file) ||
-        ids.contains(one->found->name.id))
+  for (const auto& [inode, holders] : channels) {
+    if (holders.found == nullptr || !is_open(*holders.found->file) || ids.contains(holders.found->name.id))
       continue;
-    const std::array sessions{absent_session_for(*one->site, *one->guest),
-                              absent_session_for(*other->site, *other->guest)};
-    if (sessions[0] == nullptr || sessions[1] == nullptr) continue;
-    broker_(to_broker::Found{one->found->name, one->found->file, {sessions[0]->id(), sessions[1]->id()}});
-    ids.insert(one->found->name.id);
+    to_broker::Found message{holders.found->name, holders.found->file, {}};
+    if (!find_desks(holders, message)) continue;
+    ids.insert(message.name.id);
     inodes.insert(inode);
+    broker_(std::move(message));
   }
   if (!inodes.empty()) log::info("channels_adopted", {{"channels", inodes.size()}});
   return inodes;

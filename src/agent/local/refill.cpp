@@ -49,9 +49,8 @@ bool keep_heirs_out(int socket) {
 
 // The proof of guest/socket/peers_death.hpp, by the kernel's counts.
 bool is_reset_a_fin(const SlotEnd& reader, const tcp_info& info) {
-  const uint32_t died = Header::died(1 - static_cast<int>(reader.side));
   const channel::End& writer = reader.peer();
-  return (reader.memory->header.state.load() & (died | Header::kCrashed)) == died &&
+  return reader.has_peer_died() && (reader.memory->header.state.load() & Header::kCrashed) == 0 &&
          writer.run() != channel::Run::kNone && !writer.has_left() && writer.always_resets.load() == 0 &&
          info.tcpi_probes == 0 && !channel::has_unread(reader.outgoing()) &&
          reader.outgoing().tcp_taken.load() ==

@@ -24,7 +24,7 @@ bool is_valid(const wire::Offer& offer) {
 }
 
 bool is_valid(const wire::Mapped& mapped) {
-  return mapped.side < 2;
+  return mapped.side < 2 && mapped.desk < channel::kDesks;
 }
 
 bool is_valid(const wire::Grow& /*grow*/) {

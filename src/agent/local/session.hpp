@@ -76,7 +76,7 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
 
  private:
   struct Letter {
-    std::array<std::byte, std::max(sizeof(wire::Attach), sizeof(wire::Grant))> bytes;
+    std::array<std::byte, sizeof(to_local::Tell::message)> bytes;
     size_t size;
     Enclosures enclosures;
   };

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "agent/local/kinship.hpp"
 #include "agent/local/loans.hpp"
 #include "agent/local/local.hpp"
 #include "agent/local/recalls.hpp"
@@ -99,13 +100,15 @@ void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
   struct Findings {
     uint64_t name;
     bool has_helpers, host_has_helpers;
+    to_broker::Kinship kinship;
   };
   auto job = [bell = base::Descriptor(fcntl(session.pager()->bell(), F_DUPFD_CLOEXEC, 0)),
-              own = session.site().netns, hosts = networks_.hosts_netns()] {
+              own = session.site().netns, hosts = networks_.hosts_netns(), process = session.shared_process(),
+              flags = wish.flags] {
     try {
       return Findings{sockets::look_at_ticket(bell.get()).name,
                       sockets::has_helper_rules(own->descriptor.get()),
-                      sockets::has_helper_rules(hosts->get())};
+                      sockets::has_helper_rules(hosts->get()), kinship_of(*process, flags)};
     } catch (const std::system_error& error) {
       log::debug("firewall_not_read", {{"error", error.what()}});
       return Findings{};
@@ -119,7 +122,7 @@ void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
     if (found.host_has_helpers) broker_(to_broker::HostsHelpersFound{});
     asker.name = found.name;
     for (const wire::Meet& each : std::exchange(asker.wishes, {}))
-      broker_(to_broker::AskedToMeet{id, found.name, each});
+      broker_(to_broker::AskedToMeet{id, found.name, each, found.kinship});
   });
 }
 
@@ -143,7 +146,12 @@ void Local::said(Session& session, const Request& request) {
 void Local::ended(Session& session) {
   const auto absent = absent_.find({&session.site(), session.process().pid()});
   if (absent != absent_.end() && absent->second == &session) absent_.erase(absent);
-  if (session.stop_hearing()) broker_(to_broker::Ended{session.id(), session.has_ended()});
+  if (!session.stop_hearing()) return;
+  const bool has_ended = session.has_ended();
+  // Unlike `stat`, this file does not wait for an exec.
+  const bool has_memory =
+      !has_ended || std::strtoull(session.process().read("statm").c_str(), nullptr, 10) != 0;
+  broker_(to_broker::Ended{session.id(), has_ended, !has_memory});
 }
 
 void Local::close(Session& session) {
@@ -239,7 +247,7 @@ void Local::act(to_local::Recall& message, Session& session) {
 
 void Local::act(to_local::Wake& message, Session& session) {
   const SlotEnd& end = message.end;
-  channel::announce(end.memory->doorbell[end.side], end.slot, end.incoming());
+  channel::announce(end.memory->doorbell_of(end.side, end.desk), end.slot, end.incoming());
   wake_sleepers(end.incoming().sleeping);
   session.pager()->page(wire::Mailbox::kSeals);
 }
@@ -258,7 +266,7 @@ void Local::act(to_local::BeginSeal& message, Session& session) {
   sealing_.emplace(message.channel, session.pager());
   // The news of its death may still be waiting for its turn.
   const bool has_ended = session.has_ended();
-  if (has_ended) message.slots.memory().header.state.fetch_or(channel::Header::died(message.side));
+  if (has_ended) message.slots.memory().desk(message.side, message.desk).state.fetch_or(channel::Desk::kDied);
   if (message.writers.empty()) return;
   if (!session.heirs.valid()) session.heirs = heirs_in(session.site().netns->inode);
   auto work = std::make_shared<ChannelRecall>(ChannelRecall{

@@ -37,7 +37,8 @@ std::shared_ptr<ChannelFile> try_to_map(const Process& process, const Process::M
 }
 
 FoundGuest look_into(pid_t task, uint32_t signer, const Errands& closings,
-                     const std::shared_ptr<Share>& descriptors, const Effort& effort) {
+                     const std::shared_ptr<Share>& descriptors, const Effort& effort,
+                     std::set<ino_t>& mapped) {
   const auto process = std::make_shared<const Process>(task);
   const std::vector<Process::Memfd> memfds = process->memfds();
   FoundGuest guest{task};
@@ -47,10 +48,12 @@ FoundGuest look_into(pid_t task, uint32_t signer, const Errands& closings,
     const auto name = ChannelName::parse(memfd.name);
     if (!name) continue;
     const bool may_be_adopted = name->layout_version == channel::kLayoutVersion && signer != 0 &&
-                                name->signer == signer && (name->pids[0] == task || name->pids[1] == task);
+                                name->signer == signer &&
+                                (name->names[0] != 0 || name->pids[0] == task || name->pids[1] == task);
     may_need_session |= may_be_adopted;
-    guest.channels.push_back(
-        {*name, memfd, may_be_adopted && name->pids[0] == task ? try_to_map(*process, memfd) : nullptr});
+    const bool may_be_side_0 = name->pids[0] == task || name->pids[1] != task;
+    const bool maps = may_be_adopted && may_be_side_0 && mapped.insert(memfd.inode).second;
+    guest.channels.push_back({*name, memfd, maps ? try_to_map(*process, memfd) : nullptr});
   }
   for (const Process::Memfd& memfd : memfds) {
     if (memfd.name == wire::kMailboxName && !guest.pager && !effort.is_spent())
@@ -67,10 +70,11 @@ Survey survey(Residents residents, uint32_t signer, const Errands& closings,
   const Effort effort;
   Survey found{{}, false};
   std::set<pid_t> visited;
+  std::set<ino_t> mapped;
   for (int round = 0; !found.is_whole && round < kMostRounds; ++round) {
     for (const pid_t task : residents.tasks()) {
       if (!visited.insert(task).second) continue;
-      FoundGuest guest = look_into(task, signer, closings, descriptors, effort);
+      FoundGuest guest = look_into(task, signer, closings, descriptors, effort, mapped);
       if (guest.pager || !guest.channels.empty()) found.guests.push_back(std::move(guest));
       if (effort.is_spent()) return found;
     }

@@ -19,7 +19,7 @@ namespace nearwire::agent {
 struct FoundChannel {
   ChannelName name;
   Process::Memfd memfd;
-  std::shared_ptr<ChannelFile> file;  // if it might be adopted, and this process is its side 0
+  std::shared_ptr<ChannelFile> file;  // if it might be adopted. Not every one of its processes has it
 };
 
 // A process that has met an agent. There can be more of them than the agent has files, so each is looked up

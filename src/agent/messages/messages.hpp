@@ -106,7 +106,7 @@ struct Examine {
 // About a session.
 struct Tell {
   SessionId session;
-  std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far, wire::Decline> message;
+  std::variant<wire::Grant, wire::Attach, wire::Refuse, wire::Far, wire::Decline, wire::Introduction> message;
   Enclosures enclosures{};
   uint64_t cookie = 0;  // with an Attach: of its socket
 };
@@ -145,15 +145,16 @@ struct Widen {
   SlotEnd end;
   wire::Widen request;
 };
-// One side's part in broker/sealing.hpp. It is tried until it succeeds, even if the session ends.
+// One desk's part in broker/sealing.hpp. It is tried until it succeeds, even if the session ends.
 struct BeginSeal {
   SessionId session;
   KeptSlots slots;
   std::vector<SlotEnd> writers;
-  uint64_t channel;
+  uint64_t channel;  // or another number of that kind, if the channel goes on
   int side;
+  uint32_t desk = 0;
 };
-// Pages both processes, even if their sessions have ended since BeginSeal.
+// Pages the processes, even if their sessions have ended since BeginSeal.
 struct EndSeal {
   uint64_t channel;
 };
@@ -230,11 +231,16 @@ struct InGroup {
   SessionId session;
   std::shared_ptr<MemoryGroup> group;
 };
-// A channel of an earlier agent, with its sessions by side.
+// A channel of an earlier agent. Each side has a desk with a session.
 struct Found {
+  struct Desk {
+    SessionId session;  // 0 if it has ended
+    uint64_t name;
+    uint32_t lane;
+  };
   ChannelName name;
   std::shared_ptr<ChannelFile> file;
-  std::array<SessionId, 2> sessions;
+  std::array<std::vector<Desk>, 2> desks;
 };
 // One that is sealed and has unread bytes. The session's process is that side of it.
 struct FoundSealed {
@@ -242,6 +248,7 @@ struct FoundSealed {
   uint64_t channel;
   std::shared_ptr<ChannelFile> file;
   int side;
+  std::array<std::vector<Found::Desk>, 2> desks;  // only that process's have a session
 };
 // The session's process has called, and still has the channels that were Found.
 struct Resumed {
@@ -251,10 +258,15 @@ struct Said {
   SessionId session;
   std::variant<wire::Offer, wire::Mapped, wire::Grow, wire::Widen, wire::Probe> message;
 };
+struct Kinship {
+  std::string traits;        // the same for the workers of one service. Empty if it keeps apart
+  bool is_readable = false;  // the kernel lets them read each other's memory
+};
 struct AskedToMeet {
   SessionId session;
   uint64_t own_name;  // by the kernel, or 0
   wire::Meet message;
+  Kinship kinship{};  // with its first
 };
 // It may come from a process that has no session.
 struct AskedRecall {
@@ -265,6 +277,7 @@ struct AskedRecall {
 struct Ended {
   SessionId session;
   bool has_died;
+  bool has_exited = false;  // it has no memory any more
 };
 struct Unanswered {
   SessionId session;

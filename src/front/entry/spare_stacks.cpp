@@ -2,6 +2,7 @@
 
 #include "front/common/maps_line.hpp"
 #include "front/common/system.hpp"
+#include "guest/guest.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::front {
@@ -64,6 +65,7 @@ uint8_t* map_spare_stack() {
 // The kernel refuses if the whole address space is over the limit.
 long lock_programs_memory(const guest::Call& call) {
   if ((call.arg[0] & MCL_CURRENT) == 0) return guest::kPass;
+  guest::dispatch(call);  // which only prepares for it
   long result = guest::make(call);
   if (result != 0 && result != -ENOMEM) return result;
   for (const Thread* thread = guest::newest_thread(); thread != nullptr; thread = thread->older) {

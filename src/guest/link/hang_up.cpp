@@ -11,14 +11,14 @@ namespace nearwire::guest {
 bool register_bell(int epoll, const Mapping& mapping) {
   if (!register_tagged(epoll, mapping.bell, EPOLLIN | EPOLLET, index_of(mapping))) return false;
   if (!mapping.joins_two_kernels ||
-      register_tagged(epoll, mapping.their_bell, EPOLLRDHUP | EPOLLET, Tag::kHangUp))
+      register_tagged(epoll, mapping.their_bells[0], EPOLLRDHUP | EPOLLET, Tag::kHangUp))
     return true;
   return unregister_bell(epoll, mapping), false;
 }
 
 void unregister_bell(int epoll, const Mapping& mapping) {
   sys(SYS_epoll_ctl, epoll, EPOLL_CTL_DEL, mapping.bell, nullptr);
-  if (mapping.joins_two_kernels) sys(SYS_epoll_ctl, epoll, EPOLL_CTL_DEL, mapping.their_bell, nullptr);
+  if (mapping.joins_two_kernels) sys(SYS_epoll_ctl, epoll, EPOLL_CTL_DEL, mapping.their_bells[0], nullptr);
 }
 
 void end_deaf_sleeps() {

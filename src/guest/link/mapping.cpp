@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <span>
 
@@ -36,14 +37,46 @@ constexpr size_t kPartOfUnusedSpace = 4;
 size_t address_space;  // what all of `mappings` take
 
 // Of the live mappings' other sides, or 0. They lie apart, so that a search touches few lines.
-uint64_t peers_names[kMaxMappings];
+uint64_t peers_namespaces[kMaxMappings];
 Atomic<uint32_t> names_in_use;
 
-void set_peers_name(const Mapping& mapping, uint64_t name) {
-  uint64_t& own = peers_names[index_of(mapping)];
-  if (own == name) return;
-  names_in_use.store(names_in_use.load() + (name != 0 ? 1 : -1));
-  own = name;
+using Names = uint64_t[channel::kDesks];
+
+// They follow all of `mappings`, since only a claim reads them.
+Names& names_of(const Mapping& mapping) {
+  return reinterpret_cast<Names*>(mappings + kMaxMappings)[index_of(mapping)];
+}
+
+void set_peers_netns(const Mapping& mapping, uint64_t netns) {
+  uint64_t& own = peers_namespaces[index_of(mapping)];
+  if (own == netns) return;
+  names_in_use.store(names_in_use.load() + (netns != 0 ? 1 : -1));
+  own = netns;
+}
+
+template <typename Visit>
+void for_each_desk(uint64_t desks, Visit visit) {
+  for (; desks != 0; desks &= desks - 1) visit(static_cast<uint32_t>(std::countr_zero(desks)));
+}
+
+void add_peer(Mapping& mapping, uint32_t desk, uint64_t name, int bell) {
+  if (mapping.their_bells[desk] >= 0) return;
+  const int copy = private_copy(bell);
+  if (copy < 0) return;
+  const Locked locked(mapping.their_bell_lock);
+  mapping.their_bells[desk] = copy;
+  mapping.peers |= uint64_t{1} << desk;
+  if (name != 0) names_of(mapping)[desk] = name;
+}
+
+void forget_peer(Mapping& mapping, uint32_t desk) {
+  const Locked locked(mapping.their_bell_lock);
+  close_private(mapping.their_bells[desk]);
+  mapping.peers &= ~(uint64_t{1} << desk);
+}
+
+channel::Desk& own_desk(const Mapping& mapping) {
+  return mapping.shared->desk(mapping.side, mapping.desk);
 }
 
 size_t bytes_with(uint32_t blocks) {
@@ -95,8 +128,13 @@ bool map_ahead(Mapping& mapping) {
   return false;
 }
 
+bool map_whole(Mapping& mapping) {
+  return may_take(sizeof(Channel::pool)) && map_blocks(mapping, channel::kBlocks);
+}
+
 Mapping* unused_mapping() {
-  if (mappings == nullptr) mappings = static_cast<Mapping*>(map_private(kMaxMappings * sizeof(Mapping)));
+  constexpr size_t kBytes = kMaxMappings * (sizeof(Mapping) + sizeof(Names));
+  if (mappings == nullptr) mappings = static_cast<Mapping*>(map_private(kBytes));
   if (mappings == nullptr) return nullptr;
   for (Mapping& mapping : std::span(mappings, kMaxMappings)) {
     if (mapping.in_use) continue;
@@ -109,21 +147,20 @@ Mapping* unused_mapping() {
 // Closing any descriptor of the bell drops the lock, and a process that is both sides has several.
 void lock_bell(Mapping& mapping) {
   if (const Mapping* other = find_mapping(mapping.id, 1 - mapping.side)) {
-    mapping.shared->has_locked_bell[other->side].store(0);
+    own_desk(*other).has_locked_bell.store(0);
   } else if (!mapping.joins_two_kernels && set_process_mark(mapping.bell, wire::kHolderMark)) {
-    mapping.shared->has_locked_bell[mapping.side].store(1);
+    own_desk(mapping).has_locked_bell.store(1);
   }
 }
 
 void close_bells(Mapping& mapping) {
-  set_peers_name(mapping, 0);
+  set_peers_netns(mapping, 0);
   close_private(mapping.bell);
   if (mapping.joins_two_kernels) {
     mapping.device_bell.close();
     relayed_mappings.remove(index_of(mapping));
   }
-  const Locked locked(mapping.their_bell_lock);
-  close_private(mapping.their_bell);
+  for_each_desk(mapping.peers, [&](uint32_t desk) { forget_peer(mapping, desk); });
 }
 
 void clear(Mapping& mapping) {
@@ -139,7 +176,7 @@ void clear(Mapping& mapping) {
   mapping.in_use = false;
 }
 
-bool map_shared(Mapping& mapping, int memory) {
+bool map_shared(Mapping& mapping, int memory, bool is_whole) {
   if (!mapping.sockets.prepare()) return false;
   if (mapping.shared == nullptr && !may_take(kControlBytes)) return false;
   void* shared = map_growable(memory, 0, kControlBytes, index_of(mapping), mapping.shared);
@@ -147,33 +184,31 @@ bool map_shared(Mapping& mapping, int memory) {
   if (mapping.shared == nullptr) address_space += kControlBytes;
   mapping.shared = static_cast<Channel*>(shared);
   mapping.view = {mapping.shared, {}};
-  mapping.peers_doorbell = &mapping.shared->doorbell[1 - mapping.side];
+  mapping.own_doorbell = &mapping.shared->doorbell_of(mapping.side, mapping.desk);
   // A child, which may become another user, must not see its parent's other connections.
   sys(SYS_madvise, shared, kControlBytes, MADV_DONTFORK);
   return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed() &&
-         map_ahead(mapping);
+         (is_whole ? map_whole(mapping) : map_ahead(mapping));
 }
 
 }  // namespace
 
 // The flag is read again, since a living peer clears it before it closes its bell.
-bool Mapping::has_peer_died() {
-  if ((shared->header.state.load() & channel::Header::died(1 - static_cast<int>(side))) != 0) return true;
-  const Atomic<uint32_t>& has_lock = shared->has_locked_bell[1 - side];
+bool Mapping::has_peer_died(uint32_t slot) {
+  const uint32_t peers_desk = peers_desk_in(slot);
+  const channel::Desk& peer = shared->desk(1 - side, peers_desk);
   const Locked locked(their_bell_lock);
-  return !sealed() && has_lock.load() != 0 && their_bell >= 0 && !find_mark(their_bell, wire::kHolderMark) &&
-         has_lock.load() != 0;
+  const int their_bell = their_bells[peers_desk];
+  return peer.has_died() || (!sealed() && peer.has_locked_bell.load() != 0 && their_bell >= 0 &&
+                             !find_mark(their_bell, wire::kHolderMark) && peer.has_locked_bell.load() != 0);
 }
 
 // With no lock to go by, the agent's word follows the reset.
-bool Mapping::has_peer_been_killed() {
-  const auto can_tell = [this] {
-    const uint32_t told = channel::Header::kSealed | channel::Header::died(1 - static_cast<int>(side));
-    return (shared->header.state.load() & told) != 0 || shared->has_locked_bell[1 - side].load() != 0;
-  };
-  while (!can_tell() && nap_within_ration()) {
+bool Mapping::has_peer_been_killed(uint32_t slot) {
+  const channel::Desk& peer = peer_in(slot);
+  while (!sealed() && !peer.has_died() && peer.has_locked_bell.load() == 0 && nap_within_ration()) {
   }
-  return has_peer_died() && (shared->header.state.load() & channel::Header::kCrashed) == 0;
+  return has_peer_died(slot) && (shared->header.state.load() & channel::Header::kCrashed) == 0;
 }
 
 // Threads may race for the count, which only makes the ration inexact.
@@ -212,20 +247,25 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
   if (mapping != nullptr) {
     mapping->id = grant.channel;
     mapping->side = grant.side % 2;
+    mapping->desk = grant.desk % channel::kDesks;
+    mapping->lane = static_cast<uint8_t>(grant.lane);
     mapping->most_blocks = grant.most_blocks != 0 ? grant.most_blocks : channel::kBlocks;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
     mapping->bell = private_copy(descriptors[1]);
-    mapping->their_bell = private_copy(grant.doorbell_value != 0 ? session : descriptors[2]);
+    std::ranges::fill(mapping->their_bells, -1);
+    add_peer(*mapping, grant.peers_desk % channel::kDesks, grant.peers_name,
+             grant.doorbell_value != 0 ? session : descriptors[2]);
     mapping->joins_two_kernels =
         grant.doorbell_value != 0 && mapping->device_bell.open(descriptors[2], grant.doorbell_value);
-    mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 &&
+    mapping->in_use = mapping->bell >= 0 && mapping->peers != 0 &&
                       (grant.doorbell_value == 0 || mapping->joins_two_kernels) &&
-                      map_shared(*mapping, descriptors[0]);
+                      map_shared(*mapping, descriptors[0], grant.maps_whole != 0);
     if (mapping->in_use) {
       ring_futex_flags = mapping->joins_two_kernels ? FUTEX_PRIVATE_FLAG : 0;
       live_mappings.add(index_of(*mapping));
-      set_peers_name(*mapping, grant.peers_name);
+      set_peers_netns(*mapping, grant.peers_netns);
+      own_desk(*mapping).known.store(mapping->peers);
     } else {
       clear(*mapping);
     }
@@ -236,18 +276,43 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
   return mapping;
 }
 
-Mapping* find_mapping(uint64_t id, uint32_t side) {
+Mapping* find_mapping(uint64_t id, uint32_t side, uint32_t desk) {
   Mapping* found = nullptr;
   live_mappings.for_each([&](Mapping& mapping) {
-    if (mapping.id == id && mapping.side == side) found = &mapping;
+    if (mapping.id == id && mapping.side == side && mapping.desk == desk) found = &mapping;
   });
   return found;
 }
 
-Mapping* next_mapping_with(uint64_t name, const Mapping* last) {
+// Newcomers take the places of the dead, so the bells of those are closed here.
+void introduce(const wire::Introduction& message, std::span<const int> bells) {
+  if (Mapping* mapping = find_mapping(message.channel, message.side, message.desk)) {
+    for_each_desk(mapping->peers, [&](uint32_t desk) {
+      if (mapping->shared->desk(1 - mapping->side, desk).state.load() != 0) forget_peer(*mapping, desk);
+    });
+    size_t next = 0;
+    for_each_desk(message.peers_desks, [&](uint32_t desk) {
+      if (next < bells.size()) add_peer(*mapping, desk, message.names[next], bells[next]);
+      ++next;
+    });
+    own_desk(*mapping).known.store(mapping->peers);
+  }
+  for (const int bell : bells) sys(SYS_close, bell);
+}
+
+uint64_t desks_named(const Mapping& mapping, uint64_t name) {
+  uint64_t named = 0;
+  for_each_desk(mapping.peers, [&](uint32_t desk) {
+    if (names_of(mapping)[desk] == name && mapping.shared->desk(1 - mapping.side, desk).state.load() == 0)
+      named |= uint64_t{1} << desk;
+  });
+  return named;
+}
+
+Mapping* next_mapping_with(uint64_t netns, const Mapping* last) {
   const uint32_t reach = mappings_reach.load();
   for (uint32_t index = last != nullptr ? index_of(*last) + 1 : 0; index < reach; ++index) {
-    if (peers_names[index] == name) return &mappings[index];
+    if (peers_namespaces[index] == netns) return &mappings[index];
   }
   return nullptr;
 }
@@ -264,7 +329,8 @@ void map_ahead_of_growth() {
 }
 
 void end_mapping(Mapping& mapping) {
-  mapping.shared->has_locked_bell[mapping.side].store(0);
+  own_desk(mapping).has_locked_bell.store(0);
+  own_desk(mapping).known.store(0);
   if (mapping.onlookers == 0) return clear(mapping);
   live_mappings.remove(index_of(mapping));
   ended_mappings.add(index_of(mapping));

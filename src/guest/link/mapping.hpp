@@ -6,7 +6,7 @@
 
 #include "guest/link/device_bell.hpp"
 #include "guest/sys/lock.hpp"
-#include "protocol/channel/host.hpp"
+#include "protocol/channel/claim.hpp"
 #include "protocol/channel/reader.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -43,44 +43,50 @@ class Tenants {
 
   Atomic<Socket*>& entry(uint32_t slot) { return (slot < kEarly ? early_ : later_)[slot]; }
 
-  Atomic<Socket*> early_[kEarly];
   Atomic<Socket*>* later_ = nullptr;  // never unmapped
-  uint32_t reach_ = 0;                // no slot at or past this has had a socket
+  Atomic<Socket*> early_[kEarly];
+  uint32_t reach_ = 0;  // no slot at or past this has had a socket
 };
 
-// This process's side of one channel. When the channel goes, private memory takes its place at the same
+// One desk of this process in a channel. When the channel goes, private memory takes its place at the same
 // address, and the next channel reuses that. So a thread may look at a slot without a lock, even a stale one.
 struct alignas(64) Mapping {
   channel::Channel* shared;
   channel::View view;
-  channel::Doorbell* peers_doorbell;  // in `shared`. Every write needs it
+  channel::Doorbell* own_doorbell;  // in `shared`
   bool in_use;
   bool joins_two_kernels;
+  uint8_t desk;
+  uint8_t lane;
   uint32_t side;
   uint64_t id;           // the agent's
   int bell;              // the other side rings it
-  int their_bell;        // between two kernels, a copy of the session's socket instead (link/hang_up.hpp)
-  Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
+  Lock their_bell_lock;  // keeps one of `their_bells` open while it is rung. It is taken last of all
   Tenants sockets;
-  uint32_t naps;  // spent waiting for words that the other side can write, since `naps_since`
+  // By desk, or -1. Between two kernels the first is a copy of the session's socket (link/hang_up.hpp).
+  int their_bells[channel::kDesks];
+  uint64_t peers;  // a bit for each of those
+  uint32_t naps;   // spent waiting for words that the other side can write, since `naps_since`
   int64_t naps_since;
   uint32_t onlookers;  // the sockets that have a slot in it
   uint32_t most_blocks;
-  DeviceBell device_bell;  // between two kernels, in place of `their_bell`
+  DeviceBell device_bell;  // between two kernels, in place of theirs
 
-  [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
-  [[nodiscard]] channel::Doorbell& their_doorbell() const { return *peers_doorbell; }
-  [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
-  // Whether the other side may have gone on in a copy of the memory, as it does after a migration.
-  [[nodiscard]] bool may_be_parted() const {
-    using channel::Header;
-    const uint32_t state = shared->header.state.load();
-    return (state & (Header::kSealed | Header::died(1 - static_cast<int>(side)))) == Header::kSealed;
+  [[nodiscard]] channel::Doorbell& doorbell() const { return *own_doorbell; }
+  [[nodiscard]] channel::Doorbell& their_doorbell(uint32_t peers_desk) const {
+    return shared->doorbell_of(1 - side, peers_desk);
   }
+  [[nodiscard]] uint32_t peers_desk_in(uint32_t slot) const { return shared->desk_in(slot, 1 - side); }
+  [[nodiscard]] channel::Desk& peer_in(uint32_t slot) const {
+    return shared->desk(1 - side, peers_desk_in(slot));
+  }
+  [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
+  // Whether the slot's other end may have gone on in a copy of the memory, as it does after a migration.
+  [[nodiscard]] bool may_be_parted(uint32_t slot) const { return sealed() && !peer_in(slot).has_died(); }
   // By the agent's word, or by the lock on its bell.
-  [[nodiscard]] bool has_peer_died();
+  [[nodiscard]] bool has_peer_died(uint32_t slot);
   // The same in a VM that lives on, for a peer whose socket has just been reset. It may wait a moment.
-  [[nodiscard]] bool has_peer_been_killed();
+  [[nodiscard]] bool has_peer_been_killed(uint32_t slot);
 
   // One step of a wait that the other side could prolong. False if the channel has had its share for now.
   bool nap_within_ration();
@@ -148,9 +154,14 @@ bool has_met_anyone();
 
 // Takes over the three descriptors of a Grant. Null if there is no room.
 Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int session);
-Mapping* find_mapping(uint64_t id, uint32_t side);
-// The live ones whose other side has that name, each after the last. Null begins and ends them.
-Mapping* next_mapping_with(uint64_t name, const Mapping* last);
+Mapping* find_mapping(uint64_t id, uint32_t side, uint32_t desk = 0);
+// Takes over the bells of an Introduction. One for which there is no room leaves its desk unknown.
+void introduce(const wire::Introduction& message, std::span<const int> bells);
+// The live ones whose other side is in that network namespace, each after the last. Null begins and ends
+// them.
+Mapping* next_mapping_with(uint64_t netns, const Mapping* last);
+// The living desks of the other side that the agent has introduced under that name, a bit for each.
+uint64_t desks_named(const Mapping& mapping, uint64_t name);
 // For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
 // have.
 void map_ahead_of_growth();

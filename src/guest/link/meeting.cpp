@@ -1,5 +1,7 @@
 #include "guest/link/meeting.hpp"
 
+#include <linux/prctl.h>
+
 #include "guest/link/session.hpp"
 
 namespace nearwire::guest {
@@ -15,30 +17,75 @@ struct Stranger {
 
 // Names count up, so they spread well. Two that collide only delay each other.
 Stranger strangers[512];
+Stranger strange_vms[128];
 uint32_t era;
 
-Stranger& entry_for(uint64_t name) {
+uint32_t first_lane;
+bool may_have_family;
+bool keeps_apart;
+
+template <size_t kCount>
+Stranger& entry_in(Stranger (&table)[kCount], uint64_t name) {
   constexpr int64_t kLongestDelay = 20 * kMillisecond;
-  Stranger& entry = strangers[name % std::size(strangers)];
+  Stranger& entry = table[name % (kCount - 1)];
   if (entry.era != era) entry = {name, 0, era, false, false};
   if (entry.name != name)
     entry = {name, std::min(entry.ask_at, rough_now() + kLongestDelay), era, false, false};
   return entry;
 }
 
-}  // namespace
-
-bool note_stranger(uint64_t name) {
-  return std::exchange(entry_for(name).is_seen, true);
+Stranger& entry_for(uint64_t name, uint64_t lane = 0) {
+  return entry_in(strangers, name | lane << 56);
 }
 
-void ask_to_meet(uint64_t name, uint64_t netns, bool may_be_itself) {
-  Stranger& entry = entry_for(name);
-  if (rough_now() < entry.ask_at || !begin_session() || !session_has_room_for_offer() ||
-      !send_to_agent(wire::Meet{.may_be_itself = may_be_itself, .name = name, .netns = netns}))
+int64_t time_to_repeat() {
+  return rough_now() + wire::Meet::kRepeatMs * kMillisecond;
+}
+
+// A family's channels are mapped whole, for which a limited process may have no room.
+uint8_t own_flags() {
+  if (keeps_apart || address_space_limit() != RLIM_INFINITY) return wire::Meet::kKeepsApart;
+  may_have_family = true;
+  return sys(SYS_prctl, PR_GET_DUMPABLE, 0, 0, 0, 0) == 1 ? 0 : wire::Meet::kIsNotDumpable;
+}
+
+}  // namespace
+
+bool note_stranger(uint64_t name, uint64_t netns) {
+  if (std::exchange(entry_for(name).is_seen, true)) return true;
+  Stranger& vm = entry_in(strange_vms, netns);
+  if (!std::exchange(vm.is_seen, true) || rough_now() < vm.ask_at) return false;
+  vm.ask_at = time_to_repeat();
+  return true;
+}
+
+void ask_to_meet(uint64_t name, uint64_t netns, uint8_t lane, bool may_be_itself) {
+  Stranger& entry = entry_for(name, lane);
+  if (rough_now() < entry.ask_at || !begin_session() || !session_has_room_for_offer()) return;
+  const uint8_t own_lane = address_space_limit() == RLIM_INFINITY ? lane : 0;
+  if (!send_to_agent(wire::Meet{.may_be_itself = may_be_itself,
+                                .flags = own_flags(),
+                                .lane = own_lane,
+                                .name = name,
+                                .netns = netns}))
     return;
-  entry.ask_at = rough_now() + wire::Meet::kRepeatMs * kMillisecond;
+  entry.ask_at = time_to_repeat();
   entry.is_declined = false;
+}
+
+uint8_t desk_lane_for(uint32_t lane) {
+  if (first_lane == 0 && lane != 0) first_lane = lane;
+  return lane == first_lane ? 0 : lane;
+}
+
+// Another thread could ask to meet before the change has taken effect.
+bool leave_family() {
+  keeps_apart |= may_have_family || *channel::single_threaded == 0;
+  return std::exchange(may_have_family, false);
+}
+
+void forget_family() {
+  if (may_have_family || keeps_apart || first_lane != 0) first_lane = may_have_family = keeps_apart = false;
 }
 
 void note_met(uint64_t name) {
@@ -46,7 +93,7 @@ void note_met(uint64_t name) {
 }
 
 void note_declined(uint64_t name) {
-  entry_for(name) = {name, rough_now() + wire::Meet::kRepeatMs * kMillisecond, era, true, true};
+  entry_for(name) = {name, time_to_repeat(), era, true, true};
 }
 
 bool was_declined(uint64_t name) {

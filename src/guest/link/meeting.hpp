@@ -7,10 +7,18 @@
 
 namespace nearwire::guest {
 
-// For each connection to a process with which there is no room. True from the second on.
-bool note_stranger(uint64_t name);
+// For each connection to a process with which there is no room. True from the second on, and once a second
+// for a second connection to its VM, whose workers may be many.
+bool note_stranger(uint64_t name, uint64_t netns);
 // Does nothing if it has asked lately.
-void ask_to_meet(uint64_t name, uint64_t netns, bool may_be_itself);
+void ask_to_meet(uint64_t name, uint64_t netns, uint8_t lane, bool may_be_itself);
+// The lane of the desk for a socket of that lane (bell_set.hpp). The first that is met shares lane 0's.
+uint8_t desk_lane_for(uint32_t lane);
+
+// Before a change of the process's rights, after which it has no family. True if the session must end.
+bool leave_family();
+// In the child of a fork.
+void forget_family();
 
 void note_met(uint64_t name);
 // The agent makes no channel with that process for now.

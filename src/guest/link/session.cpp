@@ -29,8 +29,11 @@ Atomic<int64_t> retry_at;
 int64_t retry_delay;  // the last one, or 0
 wire::Reason barrier;
 
-bool send_mapped(uint64_t channel, uint32_t side, bool accepted) {
-  const wire::Mapped answer{.side = static_cast<uint16_t>(side), .accepted = accepted, .channel = channel};
+bool send_mapped(const wire::Grant& grant, bool accepted) {
+  const wire::Mapped answer{.side = static_cast<uint16_t>(grant.side % 2),
+                            .accepted = accepted,
+                            .channel = grant.channel,
+                            .desk = grant.desk};
   if (send_to_agent(answer)) return true;
   // A living agent would wait for the answer for ever.
   if (has_agent()) post_notice(Mailbox::kSessionStuck);
@@ -47,9 +50,10 @@ std::span<int> descriptors_in(const msghdr& header) {
 // channels already, so one is kept only if the agent that made it has been told.
 bool accept_grant(const wire::Grant& grant, const msghdr& header) {
   int descriptors[3] = {-1, -1, -1};
-  for (int* next = descriptors; const int descriptor : descriptors_in(header)) *next++ = descriptor;
+  std::copy_n(descriptors_in(header).begin(), std::min(descriptors_in(header).size(), std::size(descriptors)),
+              descriptors);
   Mapping* mapping = map_channel(grant, descriptors, agent);
-  const bool was_told = send_mapped(grant.channel, grant.side % 2, mapping != nullptr);
+  const bool was_told = send_mapped(grant, mapping != nullptr);
   if (mapping != nullptr && !was_told) end_mapping(*mapping);
   return mapping != nullptr && was_told;
 }
@@ -159,13 +163,15 @@ std::optional<AgentMessage> receive_from_agent() {
   while (agent >= 0) {
     AgentMessage message{};
     iovec body{&message, sizeof message};
-    alignas(cmsghdr) char control[CMSG_LEN(3 * sizeof(int))]{};
+    alignas(cmsghdr) char control[CMSG_LEN(wire::Introduction::kMost * sizeof(int))]{};
     msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
     const long size = receive_with_descriptors(header);
     // An agent that dies on unread requests leaves this error in front of the messages that it had sent.
     if (size == -ECONNRESET) continue;
     if (size == 0) close_session();
     if (size <= 0) break;
+    if (message.type == wire::Type::kIntroduction)
+      return introduce(message.introduction, descriptors_in(header)), message;
     if (message.type != wire::Type::kGrant) {
       for (const int descriptor : descriptors_in(header)) sys(SYS_close, descriptor);
       return message;
@@ -190,6 +196,7 @@ void close_session() {
 
 void forget_session() {
   forget_mappings();
+  forget_family();
   forget_strangers();
   forget_far_addresses();
   close_private(stranger);

@@ -56,10 +56,11 @@ void tell_agent(const Message& message) {
 // Offers leave a part of the socket's buffer free: a Mapped that does not fit ends the session.
 bool session_has_room_for_offer();
 
-// What the folders above must act on. A Grant comes here only once its channel is mapped.
+// What the folders above must act on. A Grant or an Introduction has been carried out by then.
 union AgentMessage {
   wire::Type type;
   wire::Grant grant;
+  wire::Introduction introduction;
   wire::Attach attach;
   wire::Refuse refuse;
   wire::Far far;

@@ -26,11 +26,12 @@ inline constexpr int64_t kLongestHold = 4 * kMillisecond;
 void wake_futex(channel::Ring& ring);
 
 // The rare half of `notify`.
-void wake_peer(Mapping& mapping, channel::Ring& outgoing);
+void wake_peer(Mapping& mapping, channel::Doorbell& doorbell, channel::Ring& outgoing);
 
-// Tells the other side that a slot has news.
-inline void notify(Mapping& mapping, uint32_t slot, channel::Ring& outgoing) {
-  if (channel::announce(mapping.their_doorbell(), slot, outgoing)) wake_peer(mapping, outgoing);
+// Tells that desk of the other side that a slot has news.
+inline void notify(Mapping& mapping, uint32_t desk, uint32_t slot, channel::Ring& outgoing) {
+  channel::Doorbell& doorbell = mapping.their_doorbell(desk);
+  if (channel::announce(doorbell, slot, outgoing)) wake_peer(mapping, doorbell, outgoing);
 }
 
 // The same for the other side and for this side's own threads, whichever way they sleep. It holds no bell.

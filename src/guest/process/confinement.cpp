@@ -1,8 +1,10 @@
 #include "guest/process/confinement.hpp"
 
+#include <linux/prctl.h>
 #include <linux/sched.h>
 
 #include "guest/guest.hpp"
+#include "guest/link/meeting.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/closing.hpp"
 #include "guest/process/following.hpp"
@@ -78,9 +80,39 @@ void before_main_thread_exits() {
   handle_agent_notices();
 }
 
+// The agent seals the channels of a living process whose session ends, so its siblings leave them too.
+long change_rights(const Call& call) {
+  const auto option = static_cast<int>(call.arg[0]);
+  if (in_vfork_child(front::this_thread()) || (call.number == SYS_prctl && option != PR_SET_NO_NEW_PRIVS &&
+                                               (option != PR_SET_DUMPABLE || call.arg[1] != 0)))
+    return kPass;
+  if (const Locked locked(process_lock); !leave_family()) return kPass;
+  before_losing_agent();
+  return pass_without_restart(call);
+}
+
+// It would give pages to all of a pool that is mapped whole. A channel that is mapped later is exempt.
+long lock_all_memory(const Call& /*call*/) {
+  bool has_whole_pool = false;
+  live_mappings.for_each(
+      [&](const Mapping& each) { has_whole_pool |= each.view.mapped_blocks.load() == channel::kBlocks; });
+  if (!has_whole_pool || in_vfork_child(front::this_thread())) return kPass;
+  before_losing_agent();
+  // A socket keeps its channel mapped until its peer's run is over.
+  for (Patience patience(5 * kSecond); !ended_mappings.empty() && patience.nap(); handle_agent_notices()) {
+    const Locked locked(process_lock);
+    ended_mappings.for_each(settle_all);
+  }
+  return kPass;
+}
+
 long confine(const Call& call) {
   if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();
   if (!hides_agent(call)) return kPass;
+  if (!in_vfork_child(front::this_thread())) {
+    const Locked locked(process_lock);
+    leave_family();
+  }
   before_losing_agent();
   return pass_without_restart(call);
 }

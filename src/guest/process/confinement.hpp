@@ -8,6 +8,10 @@ namespace nearwire::guest {
 
 // unshare, setns and landlock_restrict_self.
 long confine(const Call& call);
+// setuid and its like, capset and prctl: whatever may change who can read whose memory.
+long change_rights(const Call& call);
+// mlockall.
+long lock_all_memory(const Call& call);
 // setrlimit and prlimit.
 long limit_resource(const Call& call);
 

@@ -82,6 +82,8 @@ void end_rings_that_relatives_await() {
 void read_messages() {
   while (const auto message = receive_from_agent()) {
     if (message->type == wire::Type::kGrant) listen_for_seals(), accept_channel(message->grant.peers_name);
+    if (message->type == wire::Type::kIntroduction)
+      std::ranges::for_each(message->introduction.names, accept_channel);
     if (message->type == wire::Type::kDecline) accept_decline(message->decline.name);
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);

@@ -42,8 +42,7 @@ inline uint64_t time_of_peers_end(const Socket& socket) {
     return 0;
   const channel::End& peers = peers_end(socket);
   if (peers.has_ended.load() == 0) {
-    const uint32_t header = socket.mapping->shared->header.state.load();
-    if ((header & channel::Header::died(1 - socket.side)) == 0) return 0;
+    if (!socket.mapping->peer_in(socket.slot_index).has_died()) return 0;
     if (peers.ended_at.load() == 0) return kUnstampedEnd;
   }
   const uint32_t stamp = peers.ended_at.load();

@@ -2,6 +2,8 @@
 
 #include <linux/tcp.h>
 
+#include <bit>
+
 #include "guest/link/meeting.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
@@ -49,11 +51,12 @@ void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]
 }
 
 // The agent changes the mailbox's ports before it looks at the slots' own.
-uint32_t claim_in(Mapping& mapping, const Ticket& ticket) {
+uint32_t claim_in(Mapping& mapping, uint32_t peers_desk, const Ticket& ticket) {
   channel::Channel& shared = *mapping.shared;
   // The other side can forge this end's leaving.
   const auto has_no_tenant = [&](uint32_t slot) { return mapping.sockets.at(slot) == nullptr; };
-  const uint32_t slot = channel::claim_slot(mapping.view, mapping.side, ticket.cookie, has_no_tenant);
+  const uint32_t slot = channel::claim_slot(mapping.view, mapping.side, ticket.cookie,
+                                            {mapping.desk, peers_desk}, has_no_tenant);
   if (slot == kNoSlot) return kNoSlot;
   describe_end(shared.end(slot, mapping.side), ticket.cookie, ticket.ports);
   describe_end(shared.end(slot, 1 - mapping.side), ticket.peers_cookie, ticket.peers_ports);
@@ -73,9 +76,10 @@ class Taking {
   Taking(const Taking&) = delete;
   Taking& operator=(const Taking&) = delete;
 
-  bool try_in(Mapping& mapping) {
-    const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping)
-                          : mark()                 ? claim_in(mapping, ticket_)
+  // `named` has a bit for each of the peer's desks there.
+  bool try_in(Mapping& mapping, uint64_t named) {
+    const uint32_t slot = ticket_.has_dialled != 0 ? join(mapping, named)
+                          : mark()                 ? claim_in(mapping, std::countr_zero(named), ticket_)
                                                    : kNoSlot;
     if (slot == kNoSlot) return false;
     enter_slot(socket_, mapping, slot, &ticket_);
@@ -93,11 +97,21 @@ class Taking {
     return is_marked_;
   }
 
-  uint32_t join(Mapping& mapping) {
+  uint32_t join(Mapping& mapping, uint64_t named) {
     channel::Channel& shared = *mapping.shared;
     const uint32_t slot = channel::find_open_slot(shared, mapping.side, ticket_.peers_cookie);
-    if (slot == kNoSlot || mapping.sockets.at(slot) != nullptr || !mark() ||
-        !channel::join_slot(shared, slot, mapping.side, ticket_.peers_cookie))
+    if (slot == kNoSlot || mapping.sockets.at(slot) != nullptr) return kNoSlot;
+    const uint32_t acceptors = mapping.peers_desk_in(slot);
+    // The acceptor has put in the desk of the process that its ticket named, which may be a relative. It may
+    // lack the bell of another lane's.
+    const uint32_t awaited = shared.desk_in(slot, mapping.side);
+    const bool is_expected =
+        awaited == mapping.desk ||
+        (find_mapping(mapping.id, mapping.side, awaited) != nullptr &&
+         (shared.desk(1 - mapping.side, acceptors).known.load() >> mapping.desk & 1) != 0);
+    if ((named >> acceptors & 1) == 0 || !is_expected || !mark() ||
+        !channel::join_slot(shared, slot, mapping.side, ticket_.peers_cookie, {mapping.desk, acceptors},
+                            awaited))
       return kNoSlot;
     describe_end(shared.end(slot, mapping.side), ticket_.cookie, ticket_.ports);
     return slot;
@@ -108,6 +122,13 @@ class Taking {
   bool has_tried_mark_ = false;
   bool is_marked_ = false;
 };
+
+// A connection stays at the desk that it takes, so it waits a moment for its own lane's.
+bool has_waited_for_lane(Offering& offering) {
+  constexpr int64_t kLongest = 50 * kMillisecond;
+  if (offering.lane_wanted_at == 0) offering.lane_wanted_at = rough_now();
+  return eager || rough_now() - offering.lane_wanted_at > kLongest;
+}
 
 }  // namespace
 
@@ -135,24 +156,34 @@ Claim claim(Socket& socket, bool deserves_channel) {
     return Claim::kNeedsAgent;
   if (socket.flow.rerouting.was_seen.load()) return Claim::kNeedsAgent;
   Taking taking(socket, ticket);
+  const uint8_t lane = ticket.peers_name == ticket.name ? 0 : desk_lane_for(socket.offering.lane);
   bool has_channel = false;
-  for (Mapping* mapping = nullptr; (mapping = next_mapping_with(ticket.peers_name, mapping)) != nullptr;) {
-    if (mapping->shared->is_closed()) continue;
-    if (!std::exchange(has_channel, true) && is_retransmitting(socket)) return Claim::kLater;
-    if (taking.try_in(*mapping)) return Claim::kTaken;
-    if (taking.is_refused()) return are_slots_held_off() ? Claim::kLater : Claim::kNeedsAgent;
+  bool has_lane = false;
+  for (const bool wants_own_lane : {true, false}) {
+    for (Mapping* mapping = nullptr; (mapping = next_mapping_with(ticket.peers_netns, mapping)) != nullptr;) {
+      if ((mapping->lane == lane) != wants_own_lane) continue;
+      const uint64_t named = desks_named(*mapping, ticket.peers_name);
+      if (named == 0 || mapping->shared->is_closed()) continue;
+      if (!std::exchange(has_channel, true) && is_retransmitting(socket)) return Claim::kLater;
+      has_lane |= wants_own_lane;
+      if (!has_lane && lane != 0) ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
+      if (!wants_own_lane && !has_waited_for_lane(socket.offering)) break;
+      if (taking.try_in(*mapping, named)) return socket.offering.lane_wanted_at = 0, Claim::kTaken;
+      if (taking.is_refused()) return are_slots_held_off() ? Claim::kLater : Claim::kNeedsAgent;
+    }
   }
   if (was_declined(ticket.peers_name)) return Claim::kNeedsAgent;
   if (has_channel && ticket.has_dialled != 0) return Claim::kLater;
-  if ((is_new_peer && note_stranger(ticket.peers_name)) || deserves_channel)
-    ask_to_meet(ticket.peers_name, ticket.peers_netns, eager);
+  if ((is_new_peer && note_stranger(ticket.peers_name, ticket.peers_netns)) || deserves_channel)
+    ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
   return Claim::kLater;
 }
 
 bool is_slot_hidden(const Socket& socket) {
   const channel::Channel& shared = *socket.mapping->shared;
+  const channel::Cell cell{shared.cell(socket.slot_index).load()};
   return !socket.offering.needs_agent &&
-         (channel::Cell{shared.cell(socket.slot_index).load()}.desk(socket.side) == 0 ||
+         (!cell.has(socket.side) || cell.desk(socket.side) != socket.mapping->desk ||
           socket.slot_index >= channel::slots_ever_given(shared));
 }
 

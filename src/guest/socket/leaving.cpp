@@ -94,7 +94,7 @@ void go_on_without_slot(Socket& socket) {
 bool needs_slot(Socket& socket) {
   if (socket.has(Fact::kRingIsNonsense)) return false;
   return has_unread_in_ring(socket) || awaits_peers_run(socket) ||
-         (lacks_shown_bytes(socket) && !socket.mapping->may_be_parted()) ||
+         (lacks_shown_bytes(socket) && !socket.mapping->may_be_parted(socket.slot_index)) ||
          (socket.has(Fact::kPeerHasClosed) && has_unread(incoming_of(socket)));
 }
 
@@ -196,7 +196,8 @@ Farewell::Farewell(int descriptor) {
   wind_down(socket);
   channel::Ring& outgoing = socket.out.ring.ring();
   if (socket.is_wound_down &&
-      channel::announce(socket.mapping->their_doorbell(), socket.slot_index, outgoing) &&
+      channel::announce(socket.mapping->their_doorbell(socket.mapping->peers_desk_in(socket.slot_index)),
+                        socket.slot_index, outgoing) &&
       (channel::find_sleepers(outgoing.sleeping, channel::Requests::kLeave) & channel::kSleepsOnFutex) != 0)
     slept_on_ = &outgoing;
 }

@@ -35,8 +35,9 @@ bool has_had_others_bytes(const Socket& socket) {
 // Of a killed peer. The agent's word on its heirs follows the reset.
 bool may_have_chosen_reset(Socket& socket) {
   const Atomic<uint8_t>& resets = peers_end(socket).always_resets;
+  const channel::Desk& peer = socket.mapping->peer_in(socket.slot_index);
   while (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
-         socket.mapping->nap_within_ration()) {
+         (peer.state.load() & channel::Desk::kCleared) == 0 && socket.mapping->nap_within_ration()) {
   }
   return resets.load() != 0;
 }
@@ -64,7 +65,7 @@ bool has_peer_closed(Socket& socket) {
   const channel::End& peers = peers_end(socket);
   if (peers.run() == Run::kNone || peers.has_left() || !has_peer_read_everything(socket, *slot) ||
       has_unanswered_probe(socket.descriptor) || has_had_others_bytes(socket) ||
-      !socket.mapping->has_peer_been_killed() || may_have_chosen_reset(socket))
+      !socket.mapping->has_peer_been_killed(socket.slot_index) || may_have_chosen_reset(socket))
     return false;
   socket.note(Fact::kPeerHasClosed);
   post_news(socket, SocketNews::kUnsettled);
@@ -141,7 +142,8 @@ uint32_t events_after_death(Socket& socket, uint32_t events) {
 bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   return slot != nullptr && has_unread(socket.outgoing(*slot)) && own_end(socket).run() != Run::kNone &&
-         !has_peer_announced_end(socket) && !socket.mapping->may_be_parted() && !socket.has(Fact::kHasFailed);
+         !has_peer_announced_end(socket) && !socket.mapping->may_be_parted(socket.slot_index) &&
+         !socket.has(Fact::kHasFailed);
 }
 
 bool may_lack_ring_bytes(const Socket& socket) {
@@ -169,7 +171,8 @@ void fail_if_bytes_are_stranded(Socket& socket) {
   if (!has_unread(socket.in.ring.ring())) return;
   const channel::End& peers = peers_end(socket);
   const bool is_recalled = is_frozen(socket.in.ring.ring()) && !socket.has(Fact::kPeerHasClosed);
-  const bool will_be = peers.run() != Run::kNone && !peers.has_left() && !socket.mapping->has_peer_died() &&
+  const bool will_be = peers.run() != Run::kNone && !peers.has_left() &&
+                       !socket.mapping->has_peer_died(socket.slot_index) &&
                        !socket.has(Fact::kKernelHasEnded);
   if (is_recalled || will_be) return;
   socket.note(Fact::kRingIsNonsense);

@@ -74,7 +74,7 @@ bool has_fin(const Socket& socket, int descriptor) {
 // A reader that dies outside a run of its own sends a FIN, since its kernel knows nothing of the ring. The
 // bytes have met a closed socket, or would have, and its reset gives a reader no error behind that FIN.
 bool has_reader_died_on_bytes(const Socket& socket, int descriptor) {
-  return !has_peer_announced_end(socket) && !socket.mapping->may_be_parted() &&
+  return !has_peer_announced_end(socket) && !socket.mapping->may_be_parted(socket.slot_index) &&
          !socket.has(Fact::kHasFailed) && socket.error.load() == 0 &&
          (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) != 0 &&
          (queued_bytes(descriptor, SIOCOUTQ) != 0 || tcp_state(descriptor) == TcpState::kClosed) &&
@@ -209,8 +209,8 @@ bool is_being_recalled(const Socket& socket) {
 
 bool awaits_peers_run(const Socket& socket) {
   const channel::End& peers = peers_end(socket);
-  return peers.run() != Run::kNone && !peers.has_left() && !socket.mapping->may_be_parted() &&
-         !socket.has(Fact::kKernelHasEnded);
+  return peers.run() != Run::kNone && !peers.has_left() &&
+         !socket.mapping->may_be_parted(socket.slot_index) && !socket.has(Fact::kKernelHasEnded);
 }
 
 bool lacks_shown_bytes(const Socket& socket) {

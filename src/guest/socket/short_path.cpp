@@ -136,18 +136,34 @@ long in_turn(const Call& call, const Thread& thread, Work&& work) {
   return kSlowPath;
 }
 
+// False until the dialler has joined, and so chosen its desk.
+[[gnu::cold, gnu::noinline]] bool find_peers_doorbell(Socket& socket) {
+  const Mapping& mapping = *socket.mapping;
+  const channel::Cell cell{mapping.shared->cell(socket.slot_index).load()};
+  if (!cell.is_open())
+    socket.out.peers_doorbell =
+        word(&mapping.their_doorbell(cell.desk(1 - socket.side))) - word(mapping.shared);
+  return !cell.is_open();
+}
+
+channel::Doorbell& peers_doorbell(const Sending& out) {
+  return *pointer<channel::Doorbell>(word(out.ring.view().channel) + out.peers_doorbell);
+}
+
 // One record, on a ring that is open and far from full.
 template <typename Source>
 long send_record(Socket& socket, const Source& source, Thread& thread) {
   Sending& out = socket.out;
   channel::Writer& ring = out.ring;
   const auto size = static_cast<uint32_t>(source.size());
+  if (out.peers_doorbell == 0 && !find_peers_doorbell(socket)) [[unlikely]]
+    return kSlowPath;
   const uint64_t now = ticks_now();
   if (is_upkeep_due(socket, now) && keep_up_aside(socket, out.turn)) [[unlikely]]
     return kSlowPath;
   // These are rarely in the cache, and each atomic below would wait for one of them in turn.
   __builtin_prefetch(&ring.ring(), 1);
-  __builtin_prefetch(&socket.mapping->their_doorbell(), 1);
+  __builtin_prefetch(&peers_doorbell(out), 1);
   __builtin_prefetch(ring.view().channel, 1);
   const channel::Tail tail{ring.ring().tail.load()};
   const uint32_t unread = ring.unread();
@@ -164,7 +180,9 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
   ring.write_header(draft);
   if (!source.gather(bytes) || !ring.commit_once(draft, tail)) [[unlikely]]
     return abandon(ring, draft.chunk, size);
-  notify(*socket.mapping, out.slot_index, ring.ring());
+  if (channel::Doorbell& doorbell = peers_doorbell(out);
+      channel::announce(doorbell, out.slot_index, ring.ring()))
+    wake_peer(*socket.mapping, doorbell, ring.ring());
   count_ring_bytes_written(socket, size, thread);  // last, so that no locked instruction waits for its lines
   if (is_near_end_of_pool(*ring.view().channel, draft.chunk)) [[unlikely]]
     ask_for_room_aside(*socket.mapping);

@@ -168,6 +168,7 @@ void drop_slot(Socket& socket) {
   socket.in.tcp.forget();
   socket.out.tcp.forget();
   socket.out.has_run = socket.is_wound_down = false;
+  socket.out.peers_doorbell = 0;
   for (const Fact fact :
        {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kWasThawed, Fact::kHasAwaitedPeer})
     socket.forget(fact);

@@ -62,9 +62,10 @@ struct alignas(64) Sending {
   uint32_t record;
   channel::Writer ring;
   TcpCount tcp;
-  uint64_t ring_bytes;  // written to rings, ever
-  uint32_t ring_calls;  // the records that held them
-  uint32_t limit;       // the most that may be unread in the ring
+  uint64_t ring_bytes;      // written to rings, ever
+  uint32_t ring_calls;      // the records that held them
+  uint32_t limit;           // the most that may be unread in the ring
+  uint32_t peers_doorbell;  // its offset in the channel, or 0 until a short write has found it
   uint16_t slot_index;
   // The kernel has called the socket writable since it was last written to. Any thread may set it.
   Atomic<bool> kernel_has_room;
@@ -97,6 +98,8 @@ struct Offering {
   bool was_accepted;
   int64_t opened_at;
   uint64_t peer;  // the name in its last ticket
+  // Since when it could have had a slot at another lane's desk, or 0.
+  int64_t lane_wanted_at;
 };
 
 // What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other
@@ -317,7 +320,8 @@ inline bool await_fresh_descriptors(Socket& socket, int64_t patience) {
 
 // Tells the other end that its ring or its kernel socket has news. With a slot, and a turn or process_lock.
 inline void notify_peer(Socket& socket) {
-  notify(*socket.mapping, socket.slot_index, socket.outgoing(*socket.slot.load()));
+  notify(*socket.mapping, socket.mapping->peers_desk_in(socket.slot_index), socket.slot_index,
+         socket.outgoing(*socket.slot.load()));
 }
 
 // What the program is told of a kernel call's result. Needs no lock.

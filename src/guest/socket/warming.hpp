@@ -14,7 +14,6 @@ inline void warm_socket(const Socket& socket) {
 
 // The lowest free chunks go first, so a quiet channel's message lies at the start of its pool.
 inline void warm_channel(const channel::Channel& shared) {
-  warm(shared.doorbell);
   warm_line(&shared.header);
   warm_bytes<channel::kChunkBytes>(shared.pool);
 }

@@ -131,7 +131,6 @@ class Control {
     if (Socket* socket = socket_of(watch)) {
       socket->holders.count_registration(1);
       if (operation_ == EPOLL_CTL_ADD) socket->holders.forget_claim();
-      socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
       set_.has_watched_connection |= !socket->is(State::kListening);
       has_news_ = choose_reporter(watch, *socket, may_hear);
       if ((watch.events & EPOLLET) != 0) {
@@ -157,7 +156,10 @@ class Control {
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
   if (!begin_holding(socket)) return {-ENOMEM, false};
-  if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL) seek_slot_if_new(socket, Ahead::kOfWait);
+  if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL) {
+    socket.offering.lane = 1 + set.slab.index % kSleepersLanes;
+    seek_slot_if_new(socket, Ahead::kOfWait);
+  }
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
   const bool is_prepared =
       may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;

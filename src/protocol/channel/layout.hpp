@@ -1,7 +1,8 @@
-// The memory that two processes share: a channel. It is one memfd, made by the agent, and carries up to
-// kSlots connections between its two sides. Each connection has a slot of two rings, one a direction. Rings
-// own no memory: a write takes chunks from the channel's pool and the read gives them back, so memory follows
-// the bytes in flight and not the number of connections. All-zero memory is a valid, empty channel.
+// The memory that two processes share, or two families of them: a channel. It is one memfd, made by the
+// agent, and carries up to kSlots connections between its two sides. Each connection has a slot of two rings,
+// one a direction. Rings own no memory: a write takes chunks from the channel's pool and the read gives them
+// back, so memory follows the bytes in flight and not the number of connections. Each process of a side has a
+// desk, or one for each of its lanes. All-zero memory is a valid, empty channel.
 //
 // The other side may write anything here at any time. Whoever reads an index reads it once and checks it.
 #pragma once
@@ -15,13 +16,14 @@
 namespace nearwire::channel {
 
 // Raising this ends every running program's rings at the upgrade. Use Channel::features wherever that serves.
-inline constexpr uint32_t kLayoutVersion = 6;
+inline constexpr uint32_t kLayoutVersion = 7;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";
 
 inline constexpr uint32_t kReadyWords = 7;  // what fits in a cache line beside Doorbell::wanted
 inline constexpr uint32_t kSlots = kReadyWords * 64;
+inline constexpr uint32_t kDesks = 64;  // of each side. None is given out twice
 
 inline constexpr uint32_t kChunkBytes = 512;                            // the unit a write takes
 inline constexpr uint32_t kChunksPerBlock = 64;                         // one word of the free map
@@ -108,34 +110,58 @@ struct alignas(64) Slot {
 };
 
 // Who has a slot, in a channel whose guests take slots by themselves (claim.hpp). It is 0 until its first
-// claim.
+// claim, and for good in any other channel, which has only the first desks.
 struct Cell {
-  static constexpr int kDeskBits = 7;
-  static constexpr uint64_t kOpen = uint64_t{1} << 2 * kDeskBits;  // the dialler may join
+  static constexpr int kDeskBits = 6;
+  static constexpr uint64_t kBothDesks = kDesks * kDesks - 1;
+  static constexpr uint64_t kOpen = uint64_t{4} << 2 * kDeskBits;  // the dialler may join
 
-  static constexpr uint64_t of_token(uint64_t token) { return token << (2 * kDeskBits + 1); }
-  static constexpr uint64_t first_desk(uint32_t side) { return uint64_t{1} << side * kDeskBits; }
-  static constexpr uint64_t desks_of(uint32_t side) { return first_desk(side) * ((1 << kDeskBits) - 1); }
+  static constexpr uint64_t of_token(uint64_t token) { return token * 2 * kOpen; }
+  static constexpr uint64_t of_desk(uint32_t side, uint64_t desk) { return desk << side * kDeskBits; }
+  static constexpr uint64_t presence(uint32_t side) { return uint64_t{1} << (2 * kDeskBits + side); }
 
   uint64_t word;
 
-  // Which of the side's doorbells serves the slot, from 1, or 0 if that side is absent. Each has one so far.
-  [[nodiscard]] uint32_t desk(uint32_t side) const { return (word & desks_of(side)) >> side * kDeskBits; }
-  [[nodiscard]] bool is_free() const { return (word & (desks_of(0) | desks_of(1))) == 0; }
+  // It stays when that side leaves. While the cell is open, the dialler may yet choose another of its own.
+  [[nodiscard]] uint32_t desk(uint32_t side) const { return (word >> side * kDeskBits) % kDesks; }
+  [[nodiscard]] bool has(uint32_t side) const { return (word & presence(side)) != 0; }
+  [[nodiscard]] bool is_open() const { return (word & kOpen) != 0; }
+  [[nodiscard]] bool is_free() const { return !has(0) && !has(1); }
 };
 
-// How one side learns which of its rings have news, by reading a single cache line.
+// How one desk learns which of its rings have news, by reading a single cache line.
 struct alignas(64) Doorbell {
-  Atomic<uint64_t> wanted;              // a sleeper sets it; the writer who clears it rings that side's bell
+  Atomic<uint64_t> wanted;              // a sleeper sets it, and a writer rings the desk's bell (waking.hpp)
   Atomic<uint64_t> ready[kReadyWords];  // a bit a slot. Writers set, the reader clears
+};
+
+// What is known of a desk's process, away from the data path.
+struct Desk {
+  // Agent, before it seals the desk's slots: the process is dead, so what it has not read it never will.
+  static constexpr uint32_t kDied = 1;
+  // Agent: the channel goes on without the desk, and nothing is left to do for it.
+  static constexpr uint32_t kCleared = 2;
+
+  Atomic<uint32_t> state;
+  // Its process holds a POSIX lock on its bell. At a death the kernel drops that before it closes any socket.
+  Atomic<uint32_t> has_locked_bell;
+  Atomic<uint64_t> known;  // guest: a bit for each desk of the other side whose bell it has
+
+  [[nodiscard]] bool has_died() const { return (state.load() & kDied) != 0; }
+};
+
+// The agent's note for its successor. The memfd's name says the same of each side's first desk.
+struct Occupant {
+  uint64_t name;
+  int32_t pid;
+  uint32_t lane;
+  uint64_t proof;
 };
 
 struct Header {
   // Agent: every ring is sealed, and no slot is given out again. The memory may be parted from then on. So
   // each ring that has unread bytes and a living writer is frozen first.
   static constexpr uint32_t kSealed = 1;
-  // Agent, before or with kSealed: that side's process is dead, so what it has not read it never will.
-  static constexpr uint32_t died(int side) { return 2U << side; }
   // Agent: set until both sides have mapped the channel, and so before it gives out any slot. No successor
   // adopts such a channel. A guest may still meet one in a dead agent's Grant, where it carries nothing.
   static constexpr uint32_t kDisabled = 8;
@@ -147,7 +173,7 @@ struct Header {
   Atomic<uint32_t> block_limit;  // agent: no block at or past this one is granted
   Atomic<uint32_t> blocks_used;  // guests raise it past the highest block they took; the agent resets it
   Atomic<uint32_t> starved;      // a guest that finds no chunk sets it and sends Grow; the agent clears it
-  Atomic<uint32_t> mapped_blocks[2];  // each side: how many blocks of the pool it has mapped
+  Atomic<uint32_t> mapped_blocks[2];  // each side: how many blocks all its desks have mapped
   Atomic<uint32_t> blocks_wanted;     // agent: how many it last meant the pool to have
 };
 
@@ -183,7 +209,8 @@ struct Grants {
 // page.
 struct Channel {
   static constexpr uint32_t kEarlySlots = 8;
-  static constexpr uint32_t kEarlyCells = 31;
+  static constexpr uint32_t kEarlyCells = 28;
+  static constexpr uint32_t kEarlyDesks = 4;
 
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
@@ -195,23 +222,34 @@ struct Channel {
   // Between two kernels: that side's bell has been rung for a futex sleeper, and it has yet to look at them
   // all.
   Atomic<uint32_t> is_relay_due[2];
-  // Each side: its process holds a POSIX lock on its bell. At a death the kernel drops that before it closes
-  // any socket.
-  Atomic<uint32_t> has_locked_bell[2];
-  Doorbell doorbell[2];
+  Atomic<uint32_t> later_desk_count[2];  // agent: how many each side has had beyond its first
+  Doorbell doorbell[2 * kEarlyDesks];    // by desk, and then by side
   Demand demand;
   Grants grants;
   Atomic<uint32_t> joins;  // diallers add to it, and the agent takes it for its totals
+  Desk first_desks[2];
   Atomic<uint64_t> early_cells[kEarlyCells];
   End early_ends[kEarlySlots][2];
   Slot slots[kSlots];
   End later_ends[kSlots - kEarlySlots][2];
   Atomic<uint64_t> later_cells[kSlots - kEarlyCells];
+  Doorbell later_doorbells[kDesks - kEarlyDesks][2];
+  Desk later_desks[kDesks - 1][2];
+  Occupant later_occupants[kDesks - 1][2];
   alignas(4096) unsigned char pool[kChunks][kChunkBytes];
 
   // No slot may be claimed any more. The agent then seals every one that ever was.
   [[nodiscard]] bool is_closed() const { return (grants.unfinished.load() & Grants::kEnding) != 0; }
 
+  [[nodiscard]] Doorbell& doorbell_of(uint32_t side, uint32_t desk) {
+    return desk < kEarlyDesks ? doorbell[2 * desk + side] : later_doorbells[desk - kEarlyDesks][side];
+  }
+  [[nodiscard]] Desk& desk(uint32_t side, uint32_t desk = 0) {
+    return desk == 0 ? first_desks[side] : later_desks[desk - 1][side];
+  }
+  [[nodiscard]] uint32_t desk_in(uint32_t slot, uint32_t side) const {
+    return Cell{cell(slot).load()}.desk(side);
+  }
   [[nodiscard]] Atomic<uint64_t>& cell(uint32_t slot) {
     return slot < kEarlyCells ? early_cells[slot] : later_cells[slot - kEarlyCells];
   }
@@ -226,7 +264,8 @@ struct Channel {
   }
 };
 
-static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(End) == 40);
+static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(End) == 40 &&
+              kDesks == 1 << Cell::kDeskBits);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
 static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);
 

@@ -3,11 +3,15 @@
 // A reader says how it wants to be woken, looks at its rings once more, and sleeps. A writer changes a ring,
 // and then looks at what the reader has said. There are two places in which to say it:
 //
-//   Ring::sleeping     for one ring. The sleeper is on that word's futex, or waits for the channel's bell.
-//   Doorbell::wanted   for every ring of the channel. The sleeper waits for the channel's bell.
+//   Ring::sleeping     for one ring. The sleeper is on that word's futex, or waits for its desk's bell.
+//   Doorbell::wanted   for every ring of the desk. The sleeper waits for its desk's bell.
 //
 // As a rule a writer claims a request by clearing it, so one sleep costs its writers one system call each at
 // most. If it dies between the claim and the wake-up, the agent wakes the sleeper.
+//
+// Other processes write to the same desk, and must not depend on one that may be paused or killed. So a
+// writer leaves its own number in the upper half of Doorbell::wanted until it has rung, and whoever finds
+// that rings too. tests/model/desks.pml is a model of this.
 #pragma once
 
 #include "protocol/channel/layout.hpp"
@@ -61,19 +65,29 @@ inline uint32_t find_sleepers(Atomic<uint32_t>& sleeping, Requests requests) {
   return requests == Requests::kClaim ? sleeping.exchange(0) : sleeping.fetch_or(Ring::kNudged);
 }
 
-// True if the caller must ring the side's bell.
-inline bool bell_is_wanted(Doorbell& doorbell, Requests requests) {
-  return doorbell.wanted.load() != 0 && (requests == Requests::kLeave || doorbell.wanted.exchange(0) != 0);
+// True if the caller must ring the desk's bell, and then call `note_rung`. No other thread of its side has
+// the same `ringer`, which is not 0.
+inline bool bell_is_wanted(Doorbell& doorbell, Requests requests, uint32_t ringer = 1) {
+  if (doorbell.wanted.load() == 0) return false;
+  if (requests == Requests::kClaim) doorbell.wanted.store(uint64_t{ringer} << 32);
+  return true;
+}
+
+inline void note_rung(Doorbell& doorbell, uint32_t ringer) {
+  step();
+  __sync_bool_compare_and_swap(reinterpret_cast<uint32_t*>(&doorbell.wanted) + 1, ringer, 0);
 }
 
 // Wakes the side that reads `ring`, through `wake_futex(ring)` and `ring_bell()` of `waker`. If its
 // `hold_bell()` returns true, it will see to Doorbell::wanted later.
 template <typename Waker>
-void wake(Doorbell& doorbell, Ring& ring, Requests requests, Waker&& waker) {
+void wake(Doorbell& doorbell, Ring& ring, Requests requests, Waker&& waker, uint32_t ringer = 1) {
   const uint32_t sleeping = find_sleepers(ring.sleeping, requests);
   if ((sleeping & kSleepsOnFutex) != 0) waker.wake_futex(ring);
-  if ((sleeping & kSleepsOnBell) != 0 || (!waker.hold_bell() && bell_is_wanted(doorbell, requests)))
-    waker.ring_bell();
+  if ((sleeping & kSleepsOnBell) != 0) return waker.ring_bell();
+  if (waker.hold_bell() || !bell_is_wanted(doorbell, requests, ringer)) return;
+  waker.ring_bell();
+  if (requests == Requests::kClaim) note_rung(doorbell, ringer);
 }
 
 }  // namespace nearwire::channel

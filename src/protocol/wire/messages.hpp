@@ -31,6 +31,7 @@
 //   is used only if that bit is set.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 namespace nearwire::wire {
@@ -61,6 +62,7 @@ enum class Type : uint32_t {
   kProbe,
   kMeet,
   kDecline,
+  kIntroduction,
 };
 
 // Sent first, by a guest that cannot see that the other end is root. The agent
@@ -120,12 +122,18 @@ struct Offer {
 };
 
 // The sender has a connection with the process of that name, by its ticket (ticket.h), and no room in a
-// channel with it. The answer is a Grant or a Decline, once that process has asked too.
+// channel with it. The answer is a Grant, an Introduction or a Decline. It comes once that process has asked
+// for one in the sender's VM, or if their families have a channel.
 struct Meet {
   static constexpr int64_t kRepeatMs = 1000;
+  // The first Meet of a session decides its family. The guest ends the session if its rights change.
+  static constexpr uint8_t kIsNotDumpable = 1;
+  static constexpr uint8_t kKeepsApart = 2;
 
   Type type = Type::kMeet;
-  uint32_t may_be_itself;  // NEARWIRE_EAGER
+  uint16_t may_be_itself;  // NEARWIRE_EAGER
+  uint8_t flags = 0;
+  uint8_t lane = 0;  // whose desk it wants, beside that of lane 0
   uint64_t name;
   uint64_t netns;  // of the other socket
 };
@@ -137,8 +145,8 @@ struct Decline {
   uint64_t name;
 };
 
-// Carries three descriptors: the channel's memfd, this side's bell and the other side's. If both sides are
-// one process, it gets two Grants.
+// Gives a desk, and carries three descriptors: the channel's memfd, the desk's bell and that of a desk of the
+// other side. If both sides are one process, it gets two Grants.
 struct Grant {
   Type type = Type::kGrant;
   uint32_t side;
@@ -147,15 +155,34 @@ struct Grant {
   // ends after so many blocks, an eventfd, and the device's registers, where this value rings the other side.
   uint32_t most_blocks = 0;
   uint32_t doorbell_value = 0;
-  uint64_t peers_name = 0;  // if the guests take its slots by themselves
+  // The rest are 0 unless the guests take its slots by themselves.
+  uint64_t peers_name = 0;
+  uint64_t peers_netns = 0;
+  uint16_t desk = 0;
+  uint16_t peers_desk = 0;
+  uint16_t lane = 0;
+  uint16_t maps_whole = 0;  // the guest must map all of the pool, whose growth then never waits for it
 };
 
-// With `accepted` 0 the guest has no room for the channel: the agent drops it and refuses the offers.
+// Tells a desk of more desks of the other side, and carries their bells in the same order.
+struct Introduction {
+  static constexpr uint32_t kMost = 16;
+
+  Type type = Type::kIntroduction;
+  uint16_t side;
+  uint16_t desk;
+  uint64_t channel;
+  uint64_t peers_desks = 0;  // a bit for each
+  std::array<uint64_t, kMost> names{};
+};
+
+// With `accepted` 0 the guest has no room for the channel: the agent drops the desk, and refuses any offers.
 struct Mapped {
   Type type = Type::kMapped;
   uint16_t side;
   uint16_t accepted;
   uint64_t channel;
+  uint64_t desk = 0;
 };
 
 struct Attach {

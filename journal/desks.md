@@ -1,0 +1,85 @@
+# One channel for the workers of two services
+
+## The problem
+
+A [claimed](birth.md) channel joined two processes. A host of 110 VMs with 4 workers each then needed 5,900 channels, 600 to 800 MiB, 0.28 cores of the agent,
+and 8 s to reach 95% on rings. With 24 workers it needed 52,000 channels, which is more than the agent can map.
+
+## The design
+
+A *desk* is one process's doorbell and bell in a channel, or one of its lanes'. A *family* is the processes that may share a side. A channel has 64 desks a side.
+There is one kind of channel: one that is offered, or that joins two processes with no family, has one desk a side.
+
+| Question | Choice | Why |
+|---|---|---|
+| How does a guest know which channel serves a name? | The agent introduces each desk to the other side, with its name and bell | A table of names in the channel would let one process of a VM attract another user's connections |
+| When? | A desk is told of all the others when it has mapped the channel, and at each meeting of its process | A message for each pair of desks would be 228,000 with 24 workers. Descriptors that wait in a sleeper's socket count against root's limit |
+| Who gets a desk? | At a channel's founding, up to 32 members of each family that have asked for anything within a minute. Later, whoever meets, and its siblings that have asked for that VM | Otherwise each worker's first requests to each service go over TCP |
+| Who keeps the bells for newcomers? | The agent. When a sixteenth of its descriptors is left, the oldest channels take no more newcomers | Nor does a channel that a successor has adopted, which has no bells |
+| Who may meet? | Two processes that each have a connection with the other's VM, if one names the other | With 24 workers a pair has two connections, so two workers seldom name each other |
+| How does a writer find its reader's doorbell? | The slot's cell has both desks. The socket keeps the doorbell's offset | The dialler chooses among its lanes as it joins |
+| Is a desk given out again? | Never. A channel with no desk left takes no newcomers, who get another | A late writer would take the new reader's request, and ring the old bell |
+| What does a death do? | The agent seals that desk's slots, as it would a channel's. They are never claimed again | The search for heirs takes any length of time, and must not meet another connection there |
+| Who repairs the pool? | Nobody. Once the dead have a quarter of the slots or 64 KiB unread, the channel is sealed and its connections claim anew | Taking and freeing a chunk are one atomic step each, so a death can only lose chunks |
+| What if a session ends and its process lives? | The whole channel is sealed | That process may have changed its user, and may still be reading its slots |
+| How far is the pool mapped? | A desk maps all 8 MiB of addresses at once, unless it is its side's first and has no sibling yet | Otherwise a sleeping sibling would hold up the pool's growth. A process with `RLIMIT_AS` has no family, and one that calls `mlockall` leaves such channels first |
+| How does a successor know the desks? | The first two are in the memfd's name, and the rest are signed | It checks a borrowed socket's ticket against those names |
+
+### The one word that two workers write
+
+A writer used to claim its reader's request for a bell by clearing it. With siblings that is wrong: a worker that is paused or loses its core between the claim and the
+system call leaves the reader asleep, and no other worker rings. `tests/model/desks.pml` finds that at once. A writer now replaces the request with its own number, rings,
+and then removes that number. Whoever finds a request or a number rings too.
+
+### Who is a family
+
+The kernel lets one process read another's memory (`__ptrace_may_access`, in the mode for attaching) if its user and group equal all three of the other's, the other is dumpable and has no capability that it lacks,
+and every security module agrees. `CAP_SYS_PTRACE` stands in for the first three, and satisfies Yama below scope 3. Yama's scope 1 admits only ancestors, so it parts siblings.
+
+A family therefore has the same users, groups, capabilities, user and PID namespaces, cgroup and executable, in one VM. These have none:
+
+- A process that is not dumpable, or whose users or groups differ among themselves.
+- Any process under Yama, unless it has `CAP_SYS_PTRACE` and the scope is under 3.
+- One with a security label other than `unconfined`, since the agent cannot evaluate a policy.
+- One with `no_new_privs`, since `/proc` does not show whether it is in a Landlock domain.
+- One that has changed any of this during a session. It ends that session, which seals its channels.
+
+The measuring machine's kernel has Yama built in and not enabled, so the benchmark's workers are a family. Node's cluster workers are too. nginx's workers change user, and then make themselves dumpable again,
+before their first connection, so they are a family apart from their master. **On Ubuntu, whose Yama scope is 1, and under Docker's AppArmor profile, nobody has a family by default.**
+
+### What the tests found
+
+- A child could join a slot that awaited its parent, if both had desks. The acceptor's ticket then named the wrong process, and the agent could not recall its ring.
+  A dialler now joins only a cell that has one of its own desks. `tests/bugs/fork_and_exec/sibling_joins_parents_slot.py` shows it.
+- Working out the peer's doorbell at each write cost 29 instructions too many. The socket now keeps its offset.
+
+## What was rejected
+
+| Option | Why |
+|---|---|
+| A pool for each desk, so that no two workers take from one | 24 workers would need 1.2 GiB at the least size. A reader's death would still lose chunks of its writer's pool |
+| A small channel for each pair of workers, in one file | It saves mappings, and no page or doorbell |
+| Seal the whole channel at each death | PostgreSQL has a death for each connection |
+| Ring a bell by its address, so that nobody holds descriptors | Each ring then queues a datagram, which its reader must take with another call |
+| Have a worker prove its right by reading a sibling's memory | It is right by construction, but a denial is logged by Yama and AppArmor, and the proof must be mutual |
+
+## Where it stands
+
+Desks, families, lanes and the setting `wide_families` are built. **The goal for memory is met with 4 workers, and the others are not.**
+Each figure is one round of `nearwire bench dense --load 40`, 6 to 8 s after a cold start, on eight cores of a machine whose other 24 were overloaded. TCP's peak was given, and not measured.
+The first three rows are of three successive builds.
+
+| Work | Gain | Socket map | p99 over TCP's | On rings | Channels | Shared MiB | Agent's cores | Seconds to 95% |
+|---|---|---|---|---|---|---|---|---|
+| 4 workers, 2,600 requests a second | 1.01 | 1.54 | 0.40 | 97.4% | 396 | 237 | 0.41 | 6.0 |
+| The same | 1.15 | 1.27 | 0.68 | 97.4% | | 227 | 0.31 | 5.8 |
+| The same | 1.19 | 1.53 | 2.74 | 98.0% | | 264 | 0.41 | 6.7 |
+| 24 workers, 1,600 requests a second, without desks | 0.03 | 1.19 | Seconds | 20% | | 586 | 2.1 | Never |
+| The same with desks, given only as workers meet | 0.07 | | Seconds | 49% | 11,829 | 417 | 2.2 | Never |
+| The same, given at a channel's founding | 0.11 | | Seconds | 79% | 1,501 | 441 | 2.3 | Never |
+
+**With 24 workers the benchmark collapses, with desks or without, at a rate that TCP serves with 3.8 cores.** Meeting and mapping fill the other cores at the start, requests pass their timeout of 1 s, and the retries open new connections.
+That machine allows the agent 20,000 descriptors, of which sessions take 10,500, so it cannot keep 19,000 bells and closes channels to newcomers early. The packaged service has 262,144.
+Each deploy then adds a search for heirs, whose cost is quadratic: every recall makes a thread, and every dead desk's search asks after each id that has been given out since.
+
+The guess that channels were the agent's cost was wrong. With 396 of them its largest parts are the listing of sockets, the probes after each deploy's change of the network, and the reading of firewall rules.
