@@ -110,7 +110,8 @@ void Taps::search() {
                    }
                  });
   const std::lock_guard locked(lock_);
-  std::tie(figures_.processes, figures_.taken) = std::tie(found.processes, found.taken);
+  figures_.processes = found.processes;
+  figures_.taken = std::max(figures_.taken, found.taken);
   for (auto& [inode, tap] : taps_) {
     if (tap->is_over) continue;
     const bool has_lapsed = !renew(*tap->memory);

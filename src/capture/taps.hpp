@@ -37,7 +37,7 @@ class Taps {
   };
   struct Figures {
     size_t processes = 0;  // under Nearwire, at the last search
-    size_t taken = 0;      // of those, the ones whose tap has another reader
+    size_t taken = 0;      // the most that had another reader at one time
     size_t lapses = 0;     // taps that ended because this reader was held up
     uint64_t dropped_bytes = 0;
   };

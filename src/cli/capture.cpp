@@ -60,6 +60,8 @@ void run(const Options& options, const AgentChoice& agents) {
   });
   fmt::print(stderr, "{} bytes captured, {} bytes dropped, {} connections\n", tally.bytes,
              tally.missing_bytes, tally.connections);
+  if (taps.figures().taken > 0)
+    fmt::print(stderr, "nearwire: warning: another capture or a trial took some processes' bytes\n");
   if (tally.lapses > 0)
     fmt::print(stderr,
                "nearwire: warning: the capture was held up for seconds, and missed more than it counted\n");
