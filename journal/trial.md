@@ -26,5 +26,16 @@ The sampling misses the system calls that the library adds on TCP. A sample in t
 | Machine | The benchmark's change in CPU time | The trial's | The library's share on TCP |
 |---|---|---|---|
 | Eight cores of a machine whose others were overloaded | +7.6%, from one round of 20 s | +9% ±19, from 12 turns of 9 s | 3.8% |
+| Eight cores of 32, beside the other three runs | -5.7% (-1.0 to -6.5), from three rounds of 16 s | -2% ±7, from 16 turns of 12 s | 3.5% |
+| Another such pair, at the same time | -3.8% (-2.0 to -5.7) | -3% ±8 | 3.4% |
 
-The trial said that no gain was shown, which is right. Its interval is too wide there to show agreement within three points.
+The differences are 1.4, 3.7 and 0.8 points, so **two of three are within the goal of three points.** The intervals are too wide to prove any of that: the second machine's host stole up to 1.2 of each run's cores.
+The trial therefore said each time that no gain was shown, though the benchmark found a small one twice. No trial of the default ten minutes was made.
+
+Rings carried 80% of the bytes in the trial's turns, against 84 to 88% in the benchmark, so turns of 12 s are a little short. The two side-by-side trials gave each service the same change within seven points.
+They found that two of the HAProxies cost 25 to 40% more on rings, while Redis saved 37%. Nobody has looked why.
+
+## What it replaced
+
+`status` kept a decaying rate of each VM's ring writes, which was the last part of its forecast. That is gone, and with it one count in every write to a ring.
+`assess` still sets short connections aside by two thresholds. That only lowers its share, which would otherwise promise rings to connections of one page.

@@ -8,7 +8,7 @@
 #include "agent/reports/causes.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
-#include "cli/traffic_tables.hpp"
+#include "cli/table.hpp"
 #include "cli/trial.hpp"
 #include "control/metrics.hpp"
 
@@ -91,15 +91,6 @@ std::string reasons_text(const json& reasons) {
   return ranked.empty() ? "" : '\n' + table_text(rows, "><<");
 }
 
-json writers_in(const json& status) {
-  traffic::MessagesByService services;
-  for (const json& host : status.at("hosts")) {
-    for (const json& vm : host.value("vms", json::array()))
-      services.add(vm.at("name"), vm.value("shm_messages_per_second", 0.0));
-  }
-  return services.json();
-}
-
 std::string trials_text(const json& status) {
   std::string text;
   for (const json& host : status.at("hosts")) {
@@ -130,10 +121,7 @@ std::string status_text(const json& earlier, const json& status) {
   }
   if (status.at("hosts").size() > 1)
     rows.push_back(row_of("all", std::to_string(vms), status.at("totals"), all, "", ""));
-  const json writers = writers_in(status);
-  return table_text(rows, "<>>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) +
-         (writers.empty() ? "" : '\n' + table_of_messages(writers, "RING WRITES/S").text()) +
-         trials_text(status);
+  return table_text(rows, "<>>>>>>>>>>><") + reasons_text(status.at("tcp_reasons")) + trials_text(status);
 }
 
 const Command kStatus([](CLI::App& nearwire) {
@@ -143,9 +131,8 @@ const Command kStatus([](CLI::App& nearwire) {
       command->add_flag("--prometheus")->description("Print Prometheus metrics")->excludes(as_json);
   command->callback([=, agents = AgentChoice(*command)] {
     const auto folders = agents.folders();
-    json status = control::combined_status(folders, control::Freshness::kNow);
+    const json status = control::combined_status(folders, control::Freshness::kNow);
     if (*as_json) {
-      status["services"] = writers_in(status);
       std::cout << json_text(status);
     } else if (*as_metrics) {
       std::cout << control::prometheus_text(status.at("hosts").get<std::vector<json>>());

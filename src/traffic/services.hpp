@@ -51,8 +51,8 @@ struct Summary {
   std::vector<Pair> pairs;
 };
 
-// The messages a second that rings carry, or would carry, for each service. It is for `assess` and `status`,
-// which know no flows between hosts.
+// The messages a second that rings would carry, for each service. It is for `assess`, which knows no flows
+// between hosts.
 class MessagesByService {
  public:
   void add(const std::string& vm, double messages_per_second);

@@ -71,10 +71,6 @@ def test_each_pair_has_its_path_port_and_rate(lab, tmp_path):
     table = map(str.split, lab.cli("traffic", "--from", tmp_path / "view.json").stdout.splitlines())
     assert ["vm1", "vm3", "7000", "tcp", "remote"] in [row[:3] + row[-2:] for row in table]
 
-    status = json.loads(lab.cli("status", "--json").stdout)
-    assert {each["name"] for each in status["services"]} == {"vm0", "vm1"}
-    assert "RING WRITES/S" in lab.cli("status").stdout
-
 
 def test_one_host_asks_the_fleet_and_names_a_host_that_is_silent(lab):
     netns = lab.state_folder("host0").parents[1] / "netns/host0"

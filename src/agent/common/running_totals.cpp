@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/error.hpp"
@@ -56,7 +55,6 @@ Figures& RunningTotals::account(const std::string& vm) {
     if (index_.size() == accounts.size()) {
       entry = std::ranges::min_element(accounts, {}, &Account::last_use);
       index_.erase(entry->vm.data());
-      paces_.erase(entry->vm.data());
     }
     *entry = {};
     vm.copy(entry->vm.data(), kLongestName);
@@ -74,21 +72,6 @@ void RunningTotals::add_bytes(const std::string& vm, uint64_t on_rings, uint64_t
     figures->shm_bytes += on_rings;
     figures->tcp_bytes += on_tcp;
   }
-}
-
-void RunningTotals::add_ring_writes(const std::string& vm, uint64_t writes, uint64_t bytes) {
-  if (bytes == 0) return;
-  Pace& latest = paces_[vm] = pace(vm);
-  latest.writes += static_cast<double>(std::min(writes, bytes)) / Pace::kMemorySeconds;
-  latest.bytes += static_cast<double>(bytes) / Pace::kMemorySeconds;
-}
-
-Pace RunningTotals::pace(const std::string& vm) const {
-  const auto found = paces_.find(vm);
-  const Pace last = found == paces_.end() ? Pace() : found->second;
-  const auto now = std::chrono::steady_clock::now();
-  const double left = std::exp(-std::chrono::duration<double>(now - last.at).count() / Pace::kMemorySeconds);
-  return {last.writes * left, last.bytes * left, now};
 }
 
 Figures RunningTotals::of(const std::string& vm) const {

@@ -37,15 +37,6 @@ struct Progress {
   sockets::TrafficReader::Counts counts;
 };
 
-// What a VM has lately written to rings in a second. It is not stored.
-struct Pace {
-  static constexpr double kMemorySeconds = 5;
-
-  double writes = 0;
-  double bytes = 0;
-  std::chrono::steady_clock::time_point at{};
-};
-
 class RunningTotals {
  public:
   static constexpr size_t kMostProgress = 1024;
@@ -54,8 +45,6 @@ class RunningTotals {
   explicit RunningTotals(int file);
 
   void add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp);
-  // Only for `pace`.
-  void add_ring_writes(const std::string& vm, uint64_t writes, uint64_t bytes);
   void add_spin(const std::string& vm, uint64_t nanoseconds);
   void add_tcp_by_cause(const std::string& vm, size_t cause, uint64_t bytes);
   void add_pairing(const std::string& one_vm, const std::string& other_vm);
@@ -63,7 +52,6 @@ class RunningTotals {
   [[nodiscard]] const Figures& host() const { return book_->host; }
   [[nodiscard]] std::map<std::string, Figures> vms() const;
   [[nodiscard]] Figures of(const std::string& vm) const;
-  [[nodiscard]] Pace pace(const std::string& vm) const;
   std::span<Progress> progress() { return book_->progress; }
   // `call` is called at the first change since `update_copy`.
   void when_changed(std::function<void()> call) { changed_ = std::move(call); }
@@ -95,7 +83,6 @@ class RunningTotals {
 
   MappedFile<Book> book_;
   std::map<std::string, Account*> index_;
-  std::map<std::string, Pace> paces_;  // of some of those
   std::set<const Account*> uncopied_;
   std::function<void()> changed_;
 };

@@ -32,7 +32,6 @@ void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::strin
   const uint64_t on_rings = take_uncounted(mailbox, &wire::Totals::ring_bytes);
   const uint64_t on_tcp = take_uncounted(mailbox, &wire::Totals::tcp_bytes);
   totals.add_bytes(vm, on_rings, on_tcp);
-  totals.add_ring_writes(vm, take_uncounted(mailbox, &wire::Totals::ring_writes), on_rings);
   totals.add_spin(vm, take_uncounted(mailbox, &wire::Totals::spin_nanoseconds));
 }
 

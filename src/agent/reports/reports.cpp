@@ -51,7 +51,6 @@ struct Snapshot {
     bool discovered;
     size_t processes;
     std::set<std::string> aliases;
-    Pace pace;
   };
   struct Channel {
     std::weak_ptr<const ChannelFile> file;
@@ -97,8 +96,6 @@ json figures_of(Snapshot& snapshot) {
     entry["discovered"] = vm.discovered;
     entry["aliases"] = vm.aliases;
     entry["processes"] = vm.processes;
-    entry["shm_messages_per_second"] = std::llround(vm.pace.writes);
-    entry["shm_bytes_per_second"] = std::llround(vm.pace.bytes);
     processes += vm.processes;
   }
   json vm_totals = json::object();
@@ -126,8 +123,8 @@ std::function<json()> report_figures(const Broker& broker, const RunningTotals& 
       std::make_shared<Snapshot>(Snapshot{totals.host(), totals.vms(), broker.parties.pairing().size()});
   std::unordered_map<const Vm*, Current*> currents;
   for (const auto& [name, vm] : broker.registry.members()) {
-    snapshot->vms.push_back({vm->spec, vm->is_away(), vm->destination, vm->discovered, vm->parties.size(),
-                             vm->aliases(), totals.pace(name)});
+    snapshot->vms.push_back(
+        {vm->spec, vm->is_away(), vm->destination, vm->discovered, vm->parties.size(), vm->aliases()});
     currents[vm] = &snapshot->current[name];
   }
   const ChannelTable& channels = broker.parties.channels();

@@ -6,7 +6,6 @@ namespace nearwire::guest {
 
 void add_to_shared_totals(Thread& thread, size_t ring_bytes) {
   totals().ring_bytes.fetch_add(ring_bytes);
-  totals().ring_writes.fetch_add(1);
   if (thread_number() < kOwnShards) thread.tcp_bytes_at = &totals().tcp_bytes;
 }
 

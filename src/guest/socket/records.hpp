@@ -17,7 +17,6 @@ inline void add_ring_bytes(Thread& thread, size_t count) {
   if (thread.tcp_bytes_at == nullptr) return add_to_shared_totals(thread, count);
   auto& own = *pointer<wire::Totals>(word(thread.tcp_bytes_at) - long{offsetof(wire::Totals, tcp_bytes)});
   own.ring_bytes.store_release(own.ring_bytes.load() + count);
-  own.ring_writes.store_release(own.ring_writes.load() + 1);
 }
 
 inline bool is_mapped(uint32_t record) {

@@ -88,7 +88,6 @@ struct alignas(64) Totals {
   channel::PrivateAtomic<uint64_t> ring_bytes;
   channel::PrivateAtomic<uint64_t> tcp_bytes;
   channel::PrivateAtomic<uint64_t> spin_nanoseconds;  // the time that it has spun while it waited
-  channel::PrivateAtomic<uint64_t> ring_writes;
 };
 
 struct Mailbox {
@@ -98,6 +97,7 @@ struct Mailbox {
   static constexpr uint32_t kHungUp = 4;     // the session is over, and an agent may be there for the next
   static constexpr uint32_t kGrowth = 8;     // a channel would grow if the process mapped more of it
   static constexpr uint32_t kArrivals = 16;  // `arrivals` has marks
+  // 1 << 7 is kTapNotice (tap.hpp).
   // The guest's notices to itself, which no agent sets or reads.
   static constexpr uint32_t kSocketNews = 1 << 8;      // a socket has posted news
   static constexpr uint32_t kAgentGone = 1 << 9;       // a message found the session closed
