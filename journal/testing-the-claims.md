@@ -40,11 +40,12 @@ Meanwhile VMs migrate, and agents are killed, frozen and drained. A process whos
 | Claims alone | 99,000 | None | 6,584 ends and 7 GB, with no wrong byte. The second run had all 16 kinds of fault |
 | With the quick close | 24,000 | None | 4,506 ends and 2.6 GB, mostly short, with no breach |
 | A first build of the desks | 89,000 | None | 2,465 ends and 2.5 GB, with no wrong byte. Two readers stood still while their agent was away |
+| Three later builds of the desks | 83,000 | None | 12,282 ends and 11.8 GB under all kinds of fault, with no wrong byte. Long partitions reset connections, and one error came after 3 s |
 
-Only 7 to 26% of the conversations' bytes used rings, and about one in a hundred had an act on unread ring bytes.
+Only 7 to 27% of the conversations' bytes used rings, and about one in a hundred had an act on unread ring bytes.
 
 A second tool made 2 to 14 random calls on both ends of a new connection, on TCP and under Nearwire: reads, writes, peeks, three kinds of epoll watch, shutdowns, lingers, urgent bytes, forks, passing and an outside reader.
-None of 2,612 sequences differed. About 95% of them had a slot.
+Three of 3,630 sequences differed, each by an edge. About 95% of them had a slot.
 
 ## Wrong guesses
 
@@ -53,5 +54,10 @@ None of 2,612 sequences differed. About 95% of them had a slot.
 
 ## What was seen and left
 
-Twice the outside soak read a clean end from a peer that was killed on unread bytes. Both times that peer's VM had been paused for 6 s, its ring was recalled meanwhile, and it died as it resumed.
-We take it that the recalled bytes had not yet arrived, as if they had been sent later. That belongs to [the recall](recall.md), and we did not trace it further.
+- Twice the outside soak read a clean end from a peer that was killed on unread bytes, as its VM resumed from a pause. That is a fault of [the recall](recall.md), with or without claims. Its script is `death_after_pause_hides_unread_bytes`.
+- With agents killed and frozen, about one in 200 peers of killed ends got a reset for an end of file. None had before [a fork marked its ends](bugs/forked_writers_death_reads_as_reset.md).
+  With the agent at work and a load of 196, 92 of 92 such peers read their end of file, within about 20 ms.
+- Three sequences had one more edge than TCP, in a watch for reading and writing, after a write of 20,000 bytes. Two of them were run again without desks, and differed there too. We did not trace it.
+- With desks, connections that used Fast Open put 1% of their bytes on rings or less, against 65% before. We did not look why.
+- A dialler that has not signed is not entered, so it spoils no entry. By reasoning, that crosses no connections by chance, which would take 64 equal bits within a second.
+  Root in a VM of the same tenant who guessed both first numbers beforehand could pass for such a dialler, as for one on another host.
