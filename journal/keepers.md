@@ -41,7 +41,7 @@ The second and third were not built.
 
 | Goal | Result |
 |---|---|
-| 1,000 real agents form within 10 s | **Not shown.** See [Forming](#forming) |
+| 1,000 real agents form within 10 s | **Missed.** They do not form in 30 s on 32 shared cores. See [Forming](#forming) |
 | Those in churn, a restart of all and a cut, with every error in 2 s | **Not measured.** The simulation has [up to 1,000 hosts](#figures) |
 | One agent among 5,000: 400 packets a second, 0.02 cores, 32 MiB | **444 packets and 0.069 cores,** in 16 MiB. Idle, it takes 182 and 0.017 |
 | 6,500 lines | **11,300,** against 10,500 before. See [The rules for single connections](#the-rules-for-single-connections) |
@@ -65,7 +65,9 @@ The greetings fill every core, so answers take over a tick. A late agent then co
 | While hosts keep coming: fewer repeats, no roll call of all, and one sync a second | All after 4 s |
 | Both | All after 4 s, with a third less backlog at the seed |
 
-Both are built, and what holds no news takes no bridge meanwhile. In the model 1,000 hosts then form in 6 s on 32 cores, and in 7 s on 20, and each sends about 2,200 datagrams. **Real agents have not run with that.**
+Both are built, and what holds no news takes no bridge meanwhile. In the model 1,000 hosts then form in 6 s on 32 cores, and in 7 s on 20, and each sends about 2,200 datagrams.
+**One run of 1,000 real agents with those changes did not form either.** It printed nothing before it was stopped at 115 s, and had used 1,030 CPU-seconds, like the storms before. A fleet that forms is reported at once, and a failure only after the clean-up.
+So the model lacks something. It has no supervisor that kills a starved seed, no cost for the kernel's locks, and only a guess at what an agent's start costs. The next run should have a profile and the seed's log, at 600 to 800 agents.
 
 **Every agent still greets every host.** We did not build sessions on demand, for these reasons.
 
