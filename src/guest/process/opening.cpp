@@ -46,18 +46,23 @@ void examine_earlier_files(long first_socket) {
   for (int descriptor = 0; descriptor < first_socket; ++descriptor) pin_all_for_file(descriptor);
 }
 
+// Only a connection whose dialler has signed before the handshake gets tickets.
+wire::Ticket first_ticket(int descriptor, bool dials) {
+  wire::Ticket ticket{};
+  if (!may_follow_descriptors()) return ticket;
+  if (!dials) return ask_for_ticket(descriptor, wire::Question::kLook);
+  if (wants_ticket()) return ask_for_ticket(descriptor, wire::Question::kSign);
+  ticket.cookie = cookie_of(descriptor);
+  return ticket;
+}
+
 // A socket has its listener's options.
 void follow_new_socket(long descriptor, Holders::Start start, const Socket* listener = nullptr) {
   front::catch_all_calls();
   examine_earlier_files(descriptor);
   // Before the lock, which every thread that connects or closes needs.
-  // Only a connection whose dialler has signed before the handshake gets tickets.
   const auto number = static_cast<int>(descriptor);
-  const bool dials = start == Holders::Start::kMadeToDial;
-  const wire::Ticket ticket = !may_follow_descriptors() ? wire::Ticket{}
-                              : !dials                  ? ask_for_ticket(number, wire::Question::kLook)
-                              : wants_ticket()          ? ask_for_ticket(number, wire::Question::kSign)
-                                                        : wire::Ticket{.cookie = cookie_of(number)};
+  const wire::Ticket ticket = first_ticket(number, start == Holders::Start::kMadeToDial);
   const Locked locked(process_lock);
   Socket* socket = follow_socket(number, ticket.cookie, start);
   if (socket == nullptr) return;
