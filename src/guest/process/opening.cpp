@@ -62,7 +62,8 @@ void follow_new_socket(long descriptor, Holders::Start start, const Socket* list
   examine_earlier_files(descriptor);
   // Before the lock, which every thread that connects or closes needs.
   const auto number = static_cast<int>(descriptor);
-  const wire::Ticket ticket = first_ticket(number, start == Holders::Start::kMadeToDial);
+  const bool dials = start == Holders::Start::kMadeToDial;
+  const wire::Ticket ticket = first_ticket(number, dials);
   const Locked locked(process_lock);
   Socket* socket = follow_socket(number, ticket.cookie, start);
   if (socket == nullptr) return;
