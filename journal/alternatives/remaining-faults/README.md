@@ -29,6 +29,8 @@ No cure here is in the product. Each entry has the results.
 | `every_arrival_counts.patch` | Counting each arrival's packets as a sign of a queue | [The last burst](../../bugs/departed_vms_last_burst_counts_as_partition.md) |
 | `machine_in_boot.patch`, `replaced_host.py` | Telling a machine from the last at its address | [A taken address](../../bugs/taken_host_address_resets_paused_vm.md) |
 | `no_silent_twin.patch` | No stand-in on a silent host | [The twin](../../bugs/twins_silent_host_resets_paused_outsider.md) |
+| `reader_resets_while_owed.patch`, `writer_remembers_recall.patch`, `ends_after_a_pause.py` | Two ways to a reset when a reader dies ahead of its recalled bytes. They apply to commit `c3e67872` | [A death after a pause](../../bugs/death_after_pause_hides_unread_bytes.md) |
+| `other_hooks.c`, `other_hooks.bpf.c` | Asking for a ticket through other hooks than `getsockopt` | [A negative length](../../bugs/tickets_refuse_negative_option_length.md) |
 
 As root, from the repository's top:
 
@@ -40,4 +42,8 @@ cd journal/alternatives/remaining-faults
 ./unannounced.py early 1400
 ./cut_behind_queue.py
 ./idle_mesh.py 18
+./ends_after_a_pause.py; ./ends_after_a_pause.py plain
+clang -O2 -g -target bpf -I/usr/include/x86_64-linux-gnu -c other_hooks.bpf.c -o /tmp/hooks.o
+cc -O2 other_hooks.c -lbpf -o /tmp/hooks
+/tmp/hooks /tmp/hooks.o "$(findmnt -nft cgroup2 -o TARGET)/hooks" bind
 ```
