@@ -9,6 +9,7 @@
 #include "agent/processes/keeper.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
+#include "protocol/channel/host.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -70,6 +71,18 @@ void run_for_each(const base::JobQueue& queue, const std::map<Site*, std::functi
 
 bool is_open(const ChannelFile& file) {
   return file.memory().header.state.load() == 0 && file.memory().grants.unfinished.load() == 0;
+}
+
+// A sealed channel is kept for each such worker, since its heirs may be owed those bytes.
+bool has_unread_in_family(channel::Channel& memory, const Occupants& occupants, int side, pid_t worker) {
+  if (occupants[0].size() + occupants[1].size() <= 2) return false;
+  for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot) {
+    const uint32_t desk = memory.desk_in(slot, side);
+    if (desk < occupants[side].size() && occupants[side][desk].pid == worker &&
+        channel::has_unread(memory.slots[slot].ring[side]))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -151,9 +164,11 @@ void Local::act(to_local::Recover& message) {
   run_for_each(queue, sealing, [&](Site& site, Sealed sealed) {
     for (FoundGuest& guest : surveys.at(&site)->guests) {
       for (const auto& [name, memfd, file] : guest.channels) {
-        if (!file || !counted.insert(memfd.inode).second) continue;
+        if (!file) continue;
         const Occupants occupants = read_occupants(name, file->memory(), signer_);
         const int side = std::ranges::count(occupants[0], guest.task, &channel::Occupant::pid) != 0 ? 0 : 1;
+        const bool is_first = counted.insert(memfd.inode).second;
+        if (!is_first && !has_unread_in_family(file->memory(), occupants, side, guest.task)) continue;
         const Session* const session = absent_session_for(site, guest);
         if (session == nullptr) continue;
         to_broker::FoundSealed sealed_channel{session->id(), name.id, file, side, {}};
