@@ -1,6 +1,7 @@
 // fork and vfork.
 //
 // A fork ends no rings. The child inherits no channel, since it must not find other connections' bytes in a
+// pool. It has the rings of a socket ended when it first uses that (socket/changing_hands.hpp). A vfork's
 // child does so in its parent's place (vfork.hpp).
 #include <fcntl.h>
 #include <sys/ioctl.h>
