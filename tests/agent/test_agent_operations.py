@@ -104,8 +104,10 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
 
 
 @pytest.mark.parametrize("sleeps", ["before", "after"])
-def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(lab, sleeps):
+def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(make_lab, sleeps):
     """An epoll set with no socket on rings sleeps in the kernel alone, so a seal does not wake it."""
+    # With tickets, an end offers only at a call after the drained agent's answer, and there may be none.
+    lab = make_lab(2, 2, up_args=["--set", "cgroup="])
     lab.cli("agent", "drain")
     server = lab.start("vm1", PYTHON, ECHO_PEER, PORT)
     server.wait_for_output("listening")
