@@ -205,5 +205,6 @@ def test_each_epoll_thread_has_a_desk(lab):
     (server,) = services.servers.values()
     server.order(f"serve({PORT + 2})")
     services.servers[PORT + 2] = server
-    services.await_rings()
+    # A connection that has waited in vain for its thread's desk uses the first one.
+    wait_until(lambda: services.segments() == 0 and len(server.desks()) > 1, "rings, and the desk")
     assert len(server.desks()) == 2 and len(services.channels()) == 1

@@ -19,23 +19,26 @@ while True:
                     connection.recv(100, socket.MSG_PEEK)
 """
 
-# A connection must reach rings within so many requests, however long a busy machine holds the agent up.
+# Rings must come within so many requests, of one connection or of all, however long a busy machine holds the
+# agent up.
 CLIENT = """
 import socket, sys, time
 def data_segments():
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
-for requests in map(int, sys.argv[3:]):
+due, done = range(int(sys.argv[3]), int(sys.argv[3]) + 30), 0
+for requests in map(int, sys.argv[4:]):
     with socket.create_connection(sys.argv[1:3]) as connection:
         for request in range(requests):
-            before = 110 <= request < 140 and data_segments()
+            before = (request in due or done in due) and data_segments()
+            done += 1
             connection.send(b"x" * 100)
             assert connection.recv(100) == b"x" * 100
             time.sleep(0.2 if before and data_segments() != before else 0.0002)
 """
 
 
-def ask(lab, lengths):
-    lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, *lengths)
+def ask(lab, lengths, due=110):
+    lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, due, *lengths)
 
 
 def test_connections_of_thirty_requests_use_rings_and_so_does_a_long_one(make_lab):
@@ -68,10 +71,10 @@ while True:
 def test_a_busy_servers_children_take_rings_only_for_long_connections(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", FORKING_SERVER, PORT)
-    ask(lab, [100] * 5)
+    ask(lab, [100] * 5, due=600)
     assert lab.totals()["paired_connections"] == 0
     with lab.on_rings(share=0.5):
-        ask(lab, [8000])
+        ask(lab, [8000], due=600)
 
 
 @pytest.mark.parametrize("empty_reads", [0, 1, 2, 6])

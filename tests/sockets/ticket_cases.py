@@ -3,6 +3,7 @@
 import collections
 import ctypes
 import os
+import select
 import socket
 import struct
 import subprocess
@@ -180,6 +181,7 @@ def names():
     assert ask(dialler).peers_name == WITHDRAWN
     acceptor.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     acceptor.close()
+    assert select.select([dialler], [], [], 20)[0], "the reset arrives"
     assert ask(dialler).peers_cookie == 0
 
 
