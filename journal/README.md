@@ -25,7 +25,7 @@ These entries replace what the older ones below say on the same subjects.
 | Placement | [One rule](one-rule-for-placement.md), [the square-root rule](the-square-root-rule.md), [a watchdog for Go](a-watchdog-for-go.md) |
 | The operator's tools | [Capture by a tap in the guest](capture.md), [a measured trial](trial.md) |
 | The fleet's view | [Who talks to whom](sampling-traffic.md), [the forecast](forecast.md), [which moves pay](advice.md), [patches that do no harm](kubernetes-patches.md), [labels on namespaces](namespace-labels.md) |
-| Checking | [Tests that can fail](tests-that-can-fail.md), [CI's time](ci-time.md), [tests that failed by chance](tests-that-failed-by-chance.md), [one rig](one-rig.md), [the tests that changed](changed-tests-0.5.0.md), and attempts to break [the maps and the backstop](breaking-maps-and-backstop.md), [the other fixes](breaking-the-fixes-for-readers-and-restores.md) and [the new agent](breaking-the-new-agent.md) |
+| Checking | [Tests that can fail](tests-that-can-fail.md), [CI's time](ci-time.md), [tests that failed by chance](tests-that-failed-by-chance.md), [one rig](one-rig.md), [the tests that changed](changed-tests-0.5.0.md) and [those for the claims](tests-changed-for-the-claims.md), and attempts to break [the maps and the backstop](breaking-maps-and-backstop.md), [the other fixes](breaking-the-fixes-for-readers-and-restores.md) and [the new agent](breaking-the-new-agent.md) |
 | Results like the kernel's | [Ends of file on the ready list](ends-on-the-ready-list.md), [a blocking `accept` at the limit](accept-at-the-limit.md) |
 | Chance in tests | [The guest's](late-pairing-in-tests.md), [the agent's](agent-tests-that-failed-by-chance.md), [the emulated](emulated-tests-that-failed-by-chance.md), [the heavy](heavy-tests-margins.md), [the short chaos run](chance-in-the-short-chaos-run.md) |
 | Landing it | [The tests that refused it](tests-that-refused-0.5.0.md), [what it promises beyond 0.4.0](promises-beyond-0.4.0.md), [a record of clients' calls](record-before-the-fixes.md), [a second](changed-tests-0.5.0-second-check.md), [a third](changed-tests-0.5.0-third-check.md) and [a fourth check of changed tests](changed-tests-0.5.0-fourth-check.md), [the last check](changed-tests-0.5.0-fifth-check.md), [runs for four races](runs-for-four-fixed-races.md), [the last record](record-after-the-fixes.md), [a socket that `ss --kill` missed](second-errors-missed-socket.md), [what the bug fixes cost](cost-of-the-bug-fixes.md) |
