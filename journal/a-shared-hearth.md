@@ -1,5 +1,7 @@
 # A shared hearth for a crowd
 
+**Partly replaced.** Homes remain, and [one rule for placement](one-rule-for-placement.md) now sizes them.
+
 On the dense host, homes doubled the median latency and saved 7% of the CPU time. A trace of the scheduler showed why: each process had one core, and waited there behind others while another core was idle.
 With 400 processes, a core's caches have nothing of a process by its next turn, so keeping to one core gains nothing.
 

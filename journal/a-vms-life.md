@@ -46,3 +46,29 @@ search outstanding, and that none goes unanswered.
 - **`announced` was no state either.** It meant that this worker had given out the admission number, which a comparison says.
 - **Admission is outside the table.** It takes a description and can fail, which a pure step cannot.
 - A VM that this worker had restored, sent off and taken back was searched again for nothing. The table has no row for that.
+
+## Reference: commands for an orchestrator
+
+These are the present rules in full. The manual has the common cases.
+
+`man nearwire` gives the same commands as JSON, for a program to send.
+
+| `nearwire vm ...` | When to run it |
+|---|---|
+| `add NAME --netns PATH [--address A...] [--tenant T] [--pid P]` | A VM has started, or its addresses have changed. A repeated `add` keeps the tenant and `P` unless they are given, and leaves a departed VM departed |
+| `depart NAME [--to HOST] [--images DIR [--within SECONDS]]` | A migration is about to start |
+| `arrive NAME --netns PATH --incarnation N --tenant T`, with `add`'s options | The VM is on its new host |
+| `arrive NAME --netns PATH --images DIR`, with `add`'s options | CRIU has restored the VM. It keeps its tenant unless another is given |
+| `arrive NAME` | The migration is called off |
+| `remove NAME` | The VM has stopped or left. Connections to it are not reset |
+| `remove NAME --crashed` | The VM has crashed. Connections to it are reset on every host |
+
+- A VM keeps its `NAME` on every host, and no other VM there may have it, even in another tenant.
+- A VM in a new namespace needs `--tenant` again, unless [its tenant is declared](declared-tenants.md#reference-tenants).
+- `P` is a running process whose end means that the VM has crashed. If it ends while no agent runs, the next agent resets the connections of the
+  programs that it knew. Younger programs may be the VM's next run. They keep their connections until 1 s after a `remove --crashed` that no `add` has followed.
+- An `add` that is refused leaves the registered VM as it was. For a departed VM, a new `P` belongs to the same run if the old one still lives or `--incarnation` says so.
+- `remove --crashed` also counts after `agent leave`. If the agent has lost its state, it cannot tell which VM the name means. It then presumes dead each VM that ran here without `--pid` and has not been added again, and each keeps its connections only if it answers then.
+- `PATH` must go on naming the namespace. Otherwise a restarted agent takes a VM without `--pid` to have ended.
+- After a `depart` without `--images`, the agent has to notice CRIU at work. It misses a dump while it is stopped. It may also miss a short one while dozens of VMs have departed, and then allows only [1.4 s until the arrival](../docs/migration.md#the-steps-of-a-migration).
+- Just after an agent's restart, `depart` may refuse a VM that starts processes faster than the agent can look at them. Try again.

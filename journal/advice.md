@@ -46,3 +46,37 @@ The heat was chosen on M1, so only the others are untuned.
 - With no limit on moves, a gathered cell may end on a host that had few of its VMs, which takes more moves than it need.
 - Where hosts are full, an exchange overfills one of them for a moment. The list says which moves do.
 - [The patches for Kubernetes](kubernetes-patches.md) have an entry of their own.
+
+## Reference: rules for the advice
+
+These are the present rules in full. The manual has the common cases.
+
+These limits hold unless a file of rules changes them. A host that is past one already is not made worse.
+
+- A host gets at most 110 VMs, which use at most 80% of its cores and memory, as measured in the sample.
+- A host gets at most half of a service's replicas.
+- A VM goes only to a host that has a VM of its tenant, or has none at all.
+- A pod stays where it is unless it belongs to a Deployment or a StatefulSet. So does a VM that came during the sample.
+
+```toml
+# For --rules FILE. A later rule overrides an earlier one.
+[[hosts]]
+name = "small-*"           # leave this out for all hosts
+cores = 14
+memory = "56GiB"
+vms = 60
+
+[[vms]]
+service = "shop/db"        # or name or tenant. Each takes a pattern or a list of them
+pinned = true
+
+[[vms]]
+name = ["api1", "api2", "api3"]
+replicas_of = "api"        # names their service
+most_on_host = 1
+hosts = "rack7-*"          # where they may move to
+cores = 2                  # what each needs, in place of what it used
+memory = "4GiB"
+```
+
+`advise` refuses a rule that matches nothing, unless a host did not answer. `traffic` only warns of it.

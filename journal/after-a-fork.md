@@ -1,5 +1,7 @@
 # Returning to rings after a fork
 
+**This design has been replaced** by [the recall](recall.md).
+
 Superseded by [rings that outlive a child](rings-outlive-a-child.md).
 
 ## The problem

@@ -111,3 +111,31 @@ Retiring channels saves nothing, since it must adopt them first.
   `reload` takes SIGTERM to mean that.
 - **We deleted 0.2.0's form of the hand-back request as old code.** But the seal at an upgrade leaves unread bytes in exactly
   those programs, which would lose them at an `exec`. It is back, with a test against a build of that release.
+
+## Reference: stops, restarts and files
+
+These are the present rules in full. The manual has the common cases.
+
+### Stops, restarts and files
+
+- Only a reload or a restart takes up a program that has been installed since.
+- After `SIGTERM`, rings wait `restart_seconds` for the next agent, and then each program goes to TCP at its next read or write. `SIGINT` and `systemctl stop nearwire` send all connections to TCP at once.
+- An agent that was started as 0.4.0 cannot tell those apart, even after a reload. So its first restart sends connections to TCP and back.
+- The agent keeps what it knows in `/run/nearwire/live`, which must be writable and in memory, as `/run` is. A new worker finds the records even if that has just been deleted. If it is lost, a restarted agent reads `state.json` in its state folder,
+  which may be a moment old. If that folder is on another mount, a command is answered only once the file has its change, unless the disk is full or takes over 0.5 s. If both are lost, run `vm add` again.
+- A new agent waits up to 20 s for the state folder of one that is dying or frozen, and refuses after 1 s beside one that answers.
+- If the removal of Nearwire is cut short, the next start or reload of the agent registers its containers and namespaces again. Add VMs under QEMU again yourself.
+- Only root may list the state folder, since whoever can open a folder can lock it. The agent sets that mode itself.
+- A restarted agent starts afresh, apart from [the declared tenants](declared-tenants.md#reference-tenants), if its state folder has been emptied. It then sends the VMs that it has forgotten to TCP, unless `/run/nearwire/live` was lost too. In that case, bytes that are unread when their rings are sealed wait for their writer's next call. It waits if the state folder's disk has stalled.
+- `depart` fails if the agent cannot store it. That takes a full `/run`, and several hundred VMs that have been added since it filled.
+- `depart` also fails, and the VM stays, if the VM's sockets have not taken their unread ring bytes back within 4 s. That takes a program that keeps its socket locked, or a host whose TCP is out of memory.
+- Where cgroups divide the CPU, give the agent's cgroup a high weight, as the packaged unit does.
+
+### When the agent fails
+
+A supervisor replaces a dead agent at once, and a hung one within 2.2 s. Meanwhile connections stay on their rings, and
+new ones use TCP. A restart of the service or of its pod keeps the rings too.
+An agent that waits for the kernel's lock on links, or for an RCU grace period, does not count as hung.
+The agent logs lines of JSON to standard error.
+
+[The agent's reference](../docs/operations.md) covers its signals, its files, its kernel hook and firewalls.

@@ -152,3 +152,22 @@ Beside sockets on rings, ordinary calls drew no signal, by the kernel's trace: `
 - An unseen `poll` misses ring bytes. It takes none, so the read that follows is still right.
 - A socket that was on rings before the hook came has no guard until the agent is reloaded or restarted.
 - We ran it on 6.1, and the earlier hooks on 6.12 too. For 7.3 we only checked that their fields resolve.
+
+## Reference: attaching the backstop
+
+These are the present rules in full. The manual has the common cases.
+
+The *backstop* is a set of BPF programs for the whole machine. It turns back a read, write, `splice` or `sendfile` that reaches a socket on rings without passing the library,
+which then makes the call itself and leaves that socket on TCP. The service and the Helm chart attach it where the kernel allows, and `nearwire doctor`
+warns if it is absent. Without it, [a few unusual programs can miss bytes](../docs/known-faults.md), and Ruby with YJIT stays on TCP.
+
+| Command | What it does |
+|---|---|
+| `nearwire backstop attach` | Attaches it, or brings it up to date with no gap. It refuses in a container that has its own PID namespace |
+| `nearwire backstop status [--json]` | Shows whether it is attached, and counts its sockets and the calls that it has turned back, refused or missed |
+| `nearwire backstop detach` | Takes it away, once the agent has drained or left, or has been stopped by systemd or `SIGINT`. If it ended in another way, start and drain it first. Removing the package detaches it too |
+
+It is pinned in `/sys/fs/bpf/nearwire`, so it works while the agent is down. Connections that had rings before it was attached are guarded from the agent's next reload.
+It [adds about 200 instructions](figures-of-0.5.0.md#the-manuals-figures) to every `read` and `write` on the machine. It needs a kernel with `CONFIG_DEBUG_INFO_BTF` and `CONFIG_BPF_EVENTS`.
+A fully preemptible kernel also needs `bpf` in its `lsm=` option, as Debian's has, or it skips the hook now and then and `doctor` warns.
+To go without it, set `Environment=NEARWIRE_BACKSTOP=0` with `systemctl edit nearwire`, or the chart's `node.backstop=false`, and detach it.

@@ -1,5 +1,7 @@
 # Rings beside a child that leaves its sockets alone
 
+**This design has been replaced** by [the recall](recall.md).
+
 ## The problem
 
 Since [changing hands](changing-hands.md), a connection was on TCP for as long as a forked child held it. Redis forks for each snapshot,

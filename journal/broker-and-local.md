@@ -66,3 +66,54 @@ The rows above are too noisy to settle it: 0.4.0's two rows of defaults do not o
 `status` notes on the loop which channels there are, and a job measures them and writes the answer. `ss` explains 32 connections in each step. Two steps are still as long as
 one VM or the host is large: that note, and finding the inodes of a VM's unoffered sockets. The second was 30% of the agent at 250 VMs, since each listing took its
 peers' anew. They are now kept for longer the more there are. That change was not timed.
+
+## Reference: the agent
+
+These are the present rules in full. The manual has the common cases.
+
+### Glossary
+
+| Term | Meaning |
+|---|---|
+| Guest | The code inside each program that gives sockets their behaviour |
+| Front end | The code that [brings a program's system calls](one-front-end.md#reference-how-programs-get-in) to the guest |
+| Agent | A host's daemon, made of a supervisor, a worker, a keeper and [a witness](asking-before-a-reset.md#reference-crash-detection). It is never on a connection's path, and keeps none of its bytes |
+| Broker | The part of the worker that decides for a host: its VMs, pairing, the budget and the fleet |
+| Local part | The part of the worker that works in the VMs' kernel. It and the broker exchange only messages |
+| Session | A guest's connection to the agent |
+| Channel | The memory that two processes share, or two families. Its *pool* holds the bytes in flight |
+| Family, desk | The workers that may share one side of a channel, and one worker's place there |
+| Slot, ring | One connection's place in a channel, and one direction of a slot |
+| Ticket | What the kernel tells a socket of its other end |
+| Claim, offer | A connection takes a slot by its ticket, or asks the agent for one |
+| Run | A stretch of a stream that goes through a ring |
+| Recall | To end a run, by freezing the ring and sending its unread bytes over TCP |
+| Seal | To end rings for good. Their runs are then recalled |
+| Spill | To send over TCP because a ring is full |
+| Bell | A descriptor by which a writer wakes a sleeping reader |
+| Mailbox, notice | A page that a process shares with its agent, and a bit there that asks for attention |
+| Note | A thread's record of the descriptor that it is using |
+| Turn | One thread's sole use of one direction of a socket. For homes, the work between two waits |
+| Mark | A lock on a socket, by which its holders inform each other |
+| Backstop | The kernel hook that turns back or reports calls which go round the guest |
+| Home | The few cores on which the agent has a process run |
+
+### The agent
+
+The broker has one thread, on which pairing, sealing and each change to a VM are put in one order. A VM has one state, and `src/agent/broker/life.cpp` has the table of
+its transitions. Any call that may stall is a job on a queue of one shared pool of threads, so no VM can hold up another. Offers are examined there in batches, and reports are made there too.
+Live state is one store in memory, to which each change appends a row.
+
+The local part hears of changes to the host's network and the VMs', and the broker then has the connections that they touch [probed](rings-obey-the-network.md#reference-probes-and-firewalls).
+It seals the channel of one that gets no answer, and that one has rings again only after TCP has had bytes of it acknowledged.
+
+In `src/agent/fleet`, `check/` faces the kernel and the rest talks to other hosts. `timing.hpp` derives the timers from the promise of 2 s. [Crash detection](../docs/fleet.md) has the rules.
+
+`src/agent/qemu`, `inside` and `serial` serve VMs that have kernels of their own. [The journal](real-vms.md) has their design.
+
+### The agent's absence
+
+Rings run on without the agent, and new connections claim slots. A new worker finds the channels in its VMs' processes, and takes over the claimed slots and those that its
+predecessor signed, unless that was freeing the channel's pages. It seals the rest before it confirms any departure.
+The *keeper* is a sleeping process that shares the worker's memory and outlives it. So a new worker also finds a channel whose two processes have both died, and recalls its rings for their children.
+Rings between VMs under QEMU are the exception. They go to TCP when either agent ends or reloads, and return with the next.

@@ -38,3 +38,26 @@ So it is linked to one small program of its own, `nearwire-pcapng`, which reads 
 
 A new program's first bytes are missed until the command has found its mailbox. The agent could post the notice as a session begins, at the price of knowing about captures.
 VMs under QEMU cannot be captured.
+
+## Reference: what a capture holds
+
+These are the present rules in full. The manual has the common cases.
+
+Bytes on rings make no packets, so tcpdump does not see them. `nearwire capture` writes a VM's TCP traffic as pcapng, and leaves each connection on its path. It needs root.
+
+```
+$ nearwire capture db --port 6379 -w db.pcapng
+Capturing db. Processes under Nearwire so far: 1
+^C1843200 bytes captured, 0 bytes dropped, 50 connections
+$ nearwire capture db --seconds 10 -w - | tshark -r -
+```
+
+It records each read and write of the VM's programs under Nearwire, whether a ring or TCP carries it. So a stream stays whole when its connection changes paths.
+
+- **The packets are made up.** Their addresses, ports, bytes and times are real. Their handshakes and sequence numbers are not, and there are no FINs, resets or retransmissions.
+- **A program never waits for the capture.** Each process buffers 4 MiB. What does not fit is dropped, is counted, and shows in Wireshark as a segment that was not captured. So do bytes that a program moves by `splice`.
+- **A new program is found within about 0.1 s of its first write,** or 0.5 s in a VM with very many. Its earlier bytes are missing, and are not counted. A forked child of a captured process is recorded from its start, if it lives that long.
+- Each read and write of the VM makes three more system calls and one more copy while the capture runs. If you kill the capture, that stops within about 15 s.
+
+To see real packets, or to capture a VM under QEMU, [send its traffic to TCP](../docs/operations.md#sending-traffic-to-tcp) and use tcpdump.
+Use tcpdump too for a program that is not under Nearwire, has a seccomp filter of its own or uses io_uring.

@@ -1,5 +1,7 @@
 # A socket leaves its slot before it gains a holder
 
+**This design has been replaced** by [the recall](recall.md).
+
 This replaces [rings that outlive a child](rings-outlive-a-child.md), and the search for holders in [discovery](discovery.md).
 
 ## The problem

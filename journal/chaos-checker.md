@@ -323,7 +323,7 @@ for which the 512 KiB had been excused, also kept it.
 
 ## The soaks before 0.2.0
 
-Each seed ran once, on a KVM guest with 8 AMD EPYC cores. [The manual](../docs/soaks.md) has the commands. No byte was wrong in any.
+Each seed ran once, on a KVM guest with 8 AMD EPYC cores. [The manual](promises-of-0.5.0.md#the-manuals-account-of-the-soaks) has the commands. No byte was wrong in any.
 
 | Commit | Seed | Run | Bytes checked | Worst crash to error | Breaches |
 |---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The independent check of 0.3.0
 
 The guest, the agent's restart and crash detection were all rebuilt for 0.3.0. The check was made by a model that wrote none of that
-code. It ran [both soaks](../docs/reliability.md) with fresh seeds, each seed once, on KVM guests with 8 AMD EPYC cores, 32 GiB and
+code. It ran [both soaks](../docs/guarantees.md) with fresh seeds, each seed once, on KVM guests with 8 AMD EPYC cores, 32 GiB and
 Linux 7.3. [The chaos checker](chaos-checker.md) tells how the soaks were built. [The second check](#the-second-check) has the latest results.
 
 ## The runs

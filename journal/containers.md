@@ -65,3 +65,85 @@ one more lookup for each connection. IPVS needed nothing, since it writes its ch
 The README's three commands run in a test under `systemd-nspawn`, with podman's cgroups off. They also ran once with no setting at all on Debian's
 6.1 kernel with cgroup v2, under emulation, where 99.7% of the bytes used rings. No registry is reachable from the tests, so all images are
 made locally. Docker, CRI-O, containerd 2, SELinux, Cilium itself and a cluster of several nodes were not run.
+
+## Reference: the runtimes
+
+These are the present rules in full. The manual has the common cases.
+
+### Annotations, names and tenants
+
+| Annotation | Default | Meaning |
+|---|---|---|
+| `nearwire/enabled` | The setting `containers.by_default` | `true` or `false`. Without it, the container's variable `NEARWIRE_ENABLED` does the same, within the limits below |
+| `nearwire/name` | The container's name | The VM's name. A name that is taken gets a number after it |
+| `nearwire/tenant` | One for each host | Only VMs of one [tenant](../docs/tenants.md) share memory. Name one if the network spans hosts |
+| `nearwire/move-seconds` | `900` | How long its partners keep their connections after a checkpoint |
+
+Podman gives a container the annotations of its image too. The runtimes read the image's manifest in Podman's storage, and ignore each annotation that has the same value there, except `nearwire/enabled=false`.
+If that is `nearwire/tenant`, nobody can tell whether you also asked for it, so the container gets a tenant of its own and shares memory with no other.
+The same happens to a container with that annotation whose image is in an additional store that `storage.conf` does not name. Take the annotation out of the image, or name the store.
+nerdctl passes on no label of an image that could choose a tenant.
+
+An image can set `NEARWIRE_ENABLED` too. So `true` there overrides `containers.by_default = false` only if the runtime reads the image in Podman's or Docker's own storage, and finds that it does not say the same.
+Use the annotation for such an image, for a pod, and wherever containerd stores the images.
+
+`nearwire vm add` overrides a container's tenant and addresses for as long as it keeps its network namespace, whatever networks come and go. [Tenants](../docs/tenants.md) says what a restart keeps.
+After `nearwire vm remove`, the container is registered again only by `vm add`, or by a restart. With the plugin alone, a DEL of its last network and a new ADD count as a restart.
+
+A container is registered with the addresses that it has when it starts. Containers that share a network namespace are one VM, with the first one's name. If the first container after a pod's infra container names a tenant and is not under Nearwire, the others stay on TCP unless the CNI plugin registers them. Discovery leaves alone a namespace whose container names a tenant.
+A container that starts in a namespace which you have added is part of your VM.
+A [switch](../docs/operations.md#sending-traffic-to-tcp) also matches the name that any container in a VM has asked for, which `vm list --json` shows among its `aliases`.
+One whose only links are taps, as under slirp4netns, is registered as 127.0.0.1. It stays on TCP, but hears of crashes.
+
+A container with a named tenant hears only of that tenant's crashes. One with the default also [gets an error](asking-before-a-reset.md#reference-crash-detection) when its peer on
+another host of the fleet dies, 1.2 s later. That covers a port that is published at the address of a host's `fleet.listen`, and a peer at its own
+address. If that lies in a subnet of this host's other than the one of `fleet.listen`, the peer's host must live to name the connection.
+
+### How a command gets Nearwire
+
+The real runtime executes the command itself, with Nearwire's library added to `LD_PRELOAD`. A Go or static program needs
+[the loader](one-front-end.md#reference-how-programs-get-in), so it is started by `nearwire run`. The runtimes do that only where it cannot change how the program starts.
+
+| The container or command | What happens |
+|---|---|
+| A Go or static program in the image or a bind mount, or a script that one interprets | It is started by `nearwire run` |
+| The same, if it is setuid, has file capabilities, or is executable only through a capability | It stays on TCP |
+| A program for another processor, or a command of `exec` in a container that has hidden `/dev/nearwire` | It stays on TCP |
+| A seccomp profile that refuses a call that Nearwire needs | The container stays on TCP. The engines' default profiles refuse none |
+| An AppArmor profile other than the engine's default | The container stays on TCP |
+| No `/proc`, or a `/dev` that is not a tmpfs together with a read-only file system or a namespace of users | The container stays on TCP |
+
+Such a container is still registered, so its partners get an error if it dies.
+
+### Containers that are not registered
+
+A container stays on TCP, and is missing from `nearwire vm list`, in these cases:
+
+- It was created with another runtime, or by a bare `nearwire-runc run`. Create it again as above.
+- Its `nearwire/enabled` is anything but `true`, or it has none and `containers.by_default` is false. That holds for a restored container too.
+- It has no `nearwire/enabled`, it started before the agent after a reboot, and the last agent's `--set` or `--config` had turned `containers.by_default` off. A file in `/var/lib/nearwire/opted-out` records that.
+- It has no `nearwire/enabled`, and `agent.toml` has a mistake while no agent runs or while it says anything about `containers` but `by_default = true`. With any other mistake, the running agent's setting decides.
+- It started while the state folder's disk was full and no agent ran.
+- It is rootless, or has no address.
+- It uses the host's network, and [the host is not registered](../docs/install.md#a-systemd-service).
+
+Podman's `--cgroups=disabled` needs `nearwire-crun` in `runtime_supports_nocgroup` in `containers.conf`.
+
+### Kubernetes nodes
+
+The chart reads containerd's configuration of version 2, 3 or 4. To configure containerd yourself, set `node.configureContainerd=false`, and add a runtime `nearwire`
+with runc's settings and `BinaryName = "/opt/nearwire/bin/nearwire-runc"`.
+
+Under CRI-O, add `nearwire-runc` as a runtime yourself. Its pods get their names and tenant in the same way.
+
+The tests run Kubernetes 1.34 on one node, with containerd 1.6 and kube-proxy's iptables mode. The chart's change to the configuration
+has also been checked with containerd 1.7, 2.1 and 2.3. The tests call the runtime as Docker and CRI-O do, but run neither. SELinux and Cilium are untested.
+
+### The CNI plugin
+
+The runtimes need no plugin. If you start programs with `nearwire run` yourself, or want a tenant for each network, chain
+`{"type": "nearwire"}` after the plugin that gives out addresses. The plugin is `/usr/lib/cni/nearwire`, and
+`man nearwire-cni` explains its options `tenant`, `stateDir` and `required`. Networks that share a container must name the same `tenant`, and the annotations override the plugin's name and tenant.
+A container's other networks are registered only if it names a tenant too.
+Under a seccomp profile, as most containers are, such programs
+also need [`NEARWIRE_SECCOMP_TRIAL=yes`](inherited-filters.md#reference-inherited-filters).

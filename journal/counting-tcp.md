@@ -65,3 +65,24 @@ agent, so that reason now says both. Telling those two apart would take a search
 It reads every namespace ten times a second, and calls a connection fit for rings if it finds both ends in VMs and the connection carried
 8 segments or 64 KiB. In the lab, with long local, short local and remote connections at fixed rates, it foretold 54.5% of the bytes in each of three runs. Rings then
 carried 54.5%, 54.5% and 54.6%. It does not look for programs that cannot use rings, so it is an upper bound.
+
+## Reference: the totals
+
+These are the present rules in full. The manual has the common cases.
+
+| In `status` | In its JSON | Meaning |
+|---|---|---|
+| ON RINGS, MEMORY | `shm_connections`, `shm_memory_bytes` | Connections on rings now, and their memory |
+| RING BYTES | `shm_bytes` | Bytes written to rings |
+| LOCAL TCP | `local_tcp_bytes` | Bytes sent over TCP to a registered VM on this host |
+| REMOTE | `remote_tcp_bytes` | Bytes sent to anything else, including an unregistered container |
+| UNSEEN | `unseen_tcp_bytes` | An estimate for connections that closed before the agent looked at them, and for all until a new agent's first look |
+| | `tcp_bytes` | The part of those three that programs under Nearwire wrote |
+| SPUN | `spin_nanoseconds` | CPU time that programs spent spinning while they waited |
+| | `paired_connections` | Times that a connection was given rings |
+
+The totals survive migrations and the agent's restarts. They miss the last bytes of a program that ends while no agent runs.
+
+The agent looks at connections for each command, and about every 10 s. Before Linux 6.9 one stuck program can make a look
+hold up crash reports, so there the regular looks happen only if `metrics.listen` is set.
+On a host with over 32,768 sockets, `status` does not wait for a look, so its bytes on TCP may be minutes old.

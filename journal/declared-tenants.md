@@ -69,3 +69,58 @@ Each script below asserted a tenant that the rule no longer infers. A is `tenant
 
 Moving registration and the protocol's helpers out took it from 37 s of CPU time to 27 s, in one run of each side by side on a busy machine. Parsing its headers is 15 s of that.
 We tried declaring the records' conversions to JSON in six headers and defining them elsewhere. That gave 23.9 s against 25.5 s, so we left it. The rest needs Asio out of 21 headers, which was not tried.
+
+## Reference: tenants
+
+These are the present rules in full. The manual has the common cases.
+
+### Where a VM's tenant comes from
+
+The first row that applies decides.
+
+| Source | It applies to | It lasts |
+|---|---|---|
+| `--tenant` of `vm add` or `vm arrive` | The namespace | As long as the namespace, also through `agent leave` and `vm remove` |
+| A declaration, or a checkpoint that carries a tenant | The VM that it names | Through restarts and reboots |
+| The annotation `nearwire/tenant` | The container | As long as the container |
+| The CNI plugin's `tenant`, or `discovery.tenant` | The network, or each namespace that is discovered | As long as the setting |
+| The default | Pods are in `kubernetes`. Other containers and services are in a tenant for each host. Other VMs are in the empty tenant | |
+
+Containers that share a network namespace are one VM, with the first one's tenant, unless one of the others has a declaration.
+In a pod of Podman's, the first container after the infra container may choose the tenant.
+
+### Declarations
+
+A declaration gives a tenant to a VM each time that it starts on this host. It changes nothing for a VM that is no container and runs already. A running container follows it at the agent's next reload.
+
+```sh
+nearwire tenant set container/db red
+nearwire tenant list
+nearwire tenant unset container/db
+```
+
+| Subject | Meaning |
+|---|---|
+| `container/NAME` | Each container that asks for that name |
+| `id/ID` | One container. Give all 64 digits of a random id, and any other id as `tenant list` shows it |
+| `vm/NAME` | A VM that is no container. A plain `vm remove` ends this declaration, since the name is then free |
+| `host` | The machine's own network |
+
+`vm add --tenant` makes a declaration too, but only where no other VM could ever be meant. That is so for the host, and for a container with a random id, as Podman, Docker and nerdctl give.
+If it differs from what you have set for the VM's name, it ends that declaration. A checkpoint carries the container's declaration, and replaces an earlier one on the host that restores it.
+
+An agent with the default state folder keeps the declarations in `/var/lib/nearwire/tenants.json`. It logs `tenants_not_saved` if it cannot write that file, and refuses to start after a reboot if the file is damaged.
+Any other agent keeps them in its `state.json`, so put its state folder on a disk. Of those that `vm add` has left for VMs that no longer run, it keeps the latest 2,048.
+
+### A VM whose tenant is unknown
+
+Such a VM shares memory with nobody, and still hears of the crashes in the tenant that it or its namesake had. `vm list` shows a tenant that starts with `unknown-`, the agent logs `tenant_in_doubt`, and `vm add` and `vm arrive` warn. `vm add --tenant` puts it right.
+
+| It happens when | To avoid it |
+|---|---|
+| A VM or container names no tenant, and you gave an earlier one of its name a tenant by `vm add --tenant`. `tenant list` shows `unknown (was red)` | Give `--tenant` each time, or use the annotation or `tenant set` |
+| The same for a container that asks for a name which that one still has, or started under before it was renamed. A replica that ran already keeps its tenant | Likewise |
+| The same for a container with an earlier one's id, as under `ctr`, even if it has the annotation | Use `tenant set` or `tenant unset` |
+| A VM arrives with no `--tenant`, and neither a declaration, its checkpoint nor its namespace gives it one. Or the fleet knows it under another | Give `--tenant`, or `--tenant ''` if it has none |
+| A container's image has the annotation `nearwire/tenant` too. It hears of crashes as one with the default tenant does | Take the annotation out of the image |
+| Two declarations for one VM disagree, or a checkpoint disagrees with a later one on the host that restores it | Use `tenant unset` |

@@ -147,3 +147,62 @@ older connection's. On plain TCP that failed 142 times in 20,000 beside 100 sock
 
 Release 0.3.0 then gave CI a fixed seed. With the stricter steps above, 210,000 fresh sequences on four builds of 0.4.0 had no difference: a third
 of each mix, on three busy cores, with 90,105 migrations, 16,550 short writes and 13,373 sleeps. So CI draws fresh ones again, and prints the seed.
+
+## Reference: differences from the kernel
+
+These are the present rules in full. The manual has the common cases.
+
+### Results
+
+| Situation | What happens |
+|---|---|
+| A socket changes hands, and its peer has died with bytes unread in the ring | The next holder reads them, but `getpeername` fails. It reads `ECONNRESET` in their place if the VM cannot dial its own address, or if they exceed about `net.core.rmem_max` |
+| A process is killed while its connection is on a ring, and its forked child then uses that connection | The call waits while the agent is frozen. The connection is reset if the host has no agent for 2 s, or the child has moved the socket to another descriptor |
+| A program outside Nearwire takes a socket with `pidfd_getfd` | Under the backstop it gets `EBUSY` while the socket has rings. Without it, it sees only the kernel's queue |
+| A read or write that goes round the library is io_uring's or a 32-bit one, or its thread blocks both `SIGBUS` and signal 33, which libc does not allow | Under the backstop it gets `ECONNRESET` |
+| The holder stays stopped inside a write during another process's `pidfd_getfd` | The call gives `EBUSY` after 5 s |
+| A reset meets a long write on a socket that a program outside Nearwire holds too | Rarely that program reads `EMSGSIZE` in place of `ECONNRESET`. It can also read an end of file before the writer has been told, where on TCP it does so only afterwards |
+| One epoll wait reports a connection's end of file and another's later ring bytes | The bytes come first |
+| A holder outside Nearwire calls `getsockname` after the peer died on unread ring bytes | It gets the wildcard or loopback address |
+| A peer is killed on unread ring bytes while its own bytes wait for room | With the agent away, the reset comes only once those bytes are read |
+| It is killed on them while the socket's epoll watch asks for no events | With the agent away, `epoll_wait` reports it up to a second late. A wait from outside the set hears nothing until the socket's next call |
+| A passing ICMP error meets a read with `MSG_WAITALL` that has some bytes, on a socket with `IP_RECVERR` and `SO_ZEROCOPY` | The read goes on, and the next call gets the error |
+| A peer that has forked since it made the connection is killed | With the agent away or slow, a read gives `ECONNRESET` in place of the end of file |
+| A write follows the FIN of a killed peer within 8 ms | A read can give `ECONNRESET` in place of the end of file |
+| `ss -K` ends a connection in a VM that has ever lost one to a crash | `ECONNRESET` in place of `ECONNABORTED` |
+| A thread closes a descriptor while another is stopped in a call on it | The next file may get another number. `dup2` waits, and gives `EBUSY` after about 20 s. The close of a locked listener waits up to 5 s |
+| It closes one under a call, and the process has no descriptor to spare | The call returns short, or gives `EBADF` |
+| A program closes a pipe that several threads are polling, and nothing has been written to it | Their polls may give `POLLNVAL` sooner |
+| The process first runs out of descriptors while threads block in `accept` | A connection can give `EMFILE` if another thread makes a descriptor at that very moment |
+| A thread gets a descriptor from a blocking `accept` | It may not get the lowest free number, unless that is 0, 1 or 2 |
+| A handled signal comes repeatedly while `exec` readies the program's sockets | Its handler runs for the first. The rest are dropped if the `exec` succeeds |
+| A handler and a signalfd both take a real-time signal that is sent to one thread | The signalfd may see a value out of order, or again |
+
+### Timing and amounts
+
+- Ring bytes count as received by the peer, so `SIOCOUTQ` leaves them out until they are [recalled](recall.md#reference-the-recall-and-changing-hands).
+- A send buffer grows with the bursts that go through its ring, so its size differs from TCP's.
+- `TCP_USER_TIMEOUT` starts when unread ring bytes are recalled, which the agent does once they have stood still for one to two seconds.
+- While the agent is away, a socket's next holder gets the bytes that were unread in its ring only at their writer's next call.
+- A writer that has left its rings keeps the send buffer that they grew. It then waits for a third of that to drain, as TCP does after a fast transfer.
+- A BPF socket map that takes a socket which is on rings gets its bytes from the socket's next use of TCP, within 64 ms on a busy socket, and at its first call after a second on a quiet one. If the map sends bytes by that socket before then, the connection is reset. So it is if the socket's ring must be recalled through the map's program for sends.
+- A timeout that is under way when CRIU restores its program on another machine may start afresh.
+- Nagle's algorithm, `TCP_CORK` and `MSG_MORE` hold nothing back on rings.
+- Ring bytes can overtake another connection's bytes on TCP.
+- A message between two busy epoll loops can be delayed, usually by under 100 µs and never by over 4 ms. Their other
+  descriptors are reported up to 100 µs late. A blocked call hears of a reset within 4 ms, and any other within 8 ms.
+- An event loop that writes until `EAGAIN` to a reader of several GB a second can keep its other clients waiting for 0.1 s at a time. Limit the bytes for each turn.
+- A `close` or `dup2` waits while a `vfork` child readies that socket for `exec`.
+- A peer's death on unread bytes can raise one extra edge-triggered event. So can a recall, if the process has several threads, or the socket has been shared or has just used TCP.
+- epoll reports ring bytes and their connections' ends in the order of their arrival. Events of other descriptors, and of connections on TCP, keep their own order but not their place among those.
+
+### What tools can notice
+
+- `ss` and `strace` see nothing of ring bytes. `TCP_INFO` counts them.
+- `/proc` shows Nearwire's descriptors, its locks on sockets, and the affinity of a thread at [home](one-rule-for-placement.md#reference-the-rules-of-homes).
+  If an operator sets that same affinity, it ends with the home. If the agent is killed, or gets `SIGTERM` while its programs use over a fifth of their cores, and none follows, a program that stops using sockets within a second
+  keeps its home until it starts a thread or a child. `SIGINT` ends every home.
+- Nearwire's signal handlers run before the program's, and also catch `SIGSEGV` and `SIGBUS`.
+- `vm depart` and a checkpoint wake a process that sleeps through them, for a moment and with signal 33. Its call goes on with the rest of its timeout.
+  Without `--images`, `depart` leaves a thread asleep if its call would show the interruption, as a blocked write, `MSG_WAITALL` or `SO_RCVTIMEO` would.
+  CRIU refuses a process that still holds shared memory, such as one that is stopped, frozen or traced, or whose agent is away.

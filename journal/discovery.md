@@ -1,5 +1,7 @@
 # Discovery: who is on this host, and which two sockets are one connection
 
+**Partly replaced.** Most pairs are now proved by [tickets and claims](birth.md), and this serves those that have no ticket.
+
 ## The problem
 
 Two ends may share memory only while their VMs are on one host. That changes 10 to 600 times a minute across the

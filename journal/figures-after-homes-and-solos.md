@@ -1,5 +1,7 @@
 # The figures after homes and solos
 
+**These figures are of replaced designs.** Solos and vigils were removed before 0.5.0.
+
 [Solos](go-on-one-thread.md), [homes for threads](homes-for-threaded-processes.md), [the pollers' lookout](pollers-beside-a-pipe.md) and the changes for dense hosts were each measured on a busy machine.
 This entry measures them together on a machine that ran nothing else, against TCP and release 0.4.0 (88c8cce).
 

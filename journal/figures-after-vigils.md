@@ -1,5 +1,7 @@
 # The figures after vigils
 
+**These figures are of replaced designs.** Solos and vigils were removed before 0.5.0.
+
 This measures [vigils](one-look-for-the-host.md), [trials for fan-outs](go-that-fans-out.md) and [threads born at home](threads-born-at-home.md) together, at commit 17374bc4.
 There were three rounds of 4 s on fresh seeds, and none is left out. Each scenario had 8 cores of a KVM guest with 32, and four ran side by side. The cores waited 6, 40 and 20 s in all for their host in the three rounds.
 Only Larkspur's peak had turns. A figure is over TCP's in the same round. All predate the [quicker leaving](threads-born-at-home.md#a-neighbour-that-comes-and-goes) of threaded processes.

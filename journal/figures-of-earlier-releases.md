@@ -21,7 +21,7 @@ A load is a share of that program's own peak on TCP.
 | Unary gRPC in Go at peak | `grpc` | 1.47 (1.43–1.51) | 1.03 |
 
 **All other figures are of release 0.3.0.** Those for streams, `sendfile`, and servers that fork, execute or pass descriptors no longer apply, since
-much of that traffic now [stays on TCP](../docs/compatibility.md#what-stays-on-tcp).
+much of that traffic now [stays on TCP](../docs/guarantees.md#sockets).
 All were measured at commit `81929a1`, on KVM guests with 8 AMD EPYC cores and Linux 7.3. Waking an idle core is slow there, so expect
 lower ratios on bare metal. [The journal](figures-of-0.3.0.md) has further rows and profiles.
 
@@ -30,7 +30,7 @@ lower ratios on bare metal. [The journal](figures-of-0.3.0.md) has further rows 
     sudo nearwire bench load --quick      # the 40% row
     sudo nearwire bench SCENARIO --rounds 5 [--variant old=BUILD] [--json]
 
-Each trial has a fresh [lab](../docs/lab.md), with every VM in its own session and CPU cgroup. Each round has a fresh seed and a shuffled order of paths, and every
+Each trial has a fresh [lab](../docs/contributing.md#the-lab), with every VM in its own session and CPU cgroup. Each round has a fresh seed and a shuffled order of paths, and every
 answer is checked. A figure is the median of five or seven rounds unless it says otherwise, with their range in brackets. No round is left out.
 
 | Term | Meaning |
@@ -121,7 +121,7 @@ Its figures are of release 0.3.0. [Performance](#performance) has the figures fo
 
 ### Speed on 64 machines
 
-Make a key as for [a fleet](../docs/install.md#several-hosts), and run this on every machine, with its own position as `N`:
+Make a key as for [a fleet](../docs/fleet.md#joining-hosts), and run this on every machine, with its own position as `N`:
 
     sudo tools/lab/fleet_load.py run --machines ADDRESS,... --machine N --key-file fleet.key --mtu 59000 --start UNIX_TIME \
         --sizes 4 64 --local-share 0.85 --mix small --rate 1500 --steady 0 --watch 60 > N.json
@@ -151,7 +151,7 @@ At 64 machines Nearwire's p99 is worse than TCP's, and the agent takes over 2% o
 One of the 64 was destroyed during the `--watch` period, in which each machine reports once a second. Its partners had 3,433 errors in the report 2 s later and the other 64 in the next, and no answer was wrong.
 The median machine's p99 for each second was 31 to 259 ms in the five seconds before, and 150 to 759 ms in the five after. From then on 3% of requests failed, since they needed the dead machine's services.
 
-`tools/lab/fleet_faults.py` runs the [chaos checker](../docs/reliability.md) across machines, and times each error exactly. [The journal](scale.md) has its results for release 0.2.0.
+`tools/lab/fleet_faults.py` runs the [chaos checker](../docs/guarantees.md) across machines, and times each error exactly. [The journal](scale.md) has its results for release 0.2.0.
 
 ## Crash detection with real agents
 

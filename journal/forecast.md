@@ -1,5 +1,7 @@
 # Forecasting the saving
 
+**This design has been replaced** by [a measured trial](trial.md).
+
 **The forecast is deleted.** The next two sections say why, and the rest describes it as it was in release 0.5.0.
 
 ## Why it went

@@ -73,3 +73,25 @@ A model read the runtime's own emitters in one version of the source: all of `st
 
 A single-file program has the runtime inside it, and exports `g_dacTable` as libcoreclr does. We did not use that name. The same file holds the wrapper through which managed code calls `mmap`, which would
 then pass for the runtime's. Such programs depend on [the backstop](backstop.md).
+
+## Reference: generated code
+
+These are the present rules in full. The manual has the common cases.
+
+Such code is never redirected, so Nearwire keeps its process on TCP unless it can tell that there is no `syscall` in it.
+Under [the backstop](backstop.md#reference-attaching-the-backstop), the memory that Ruby's YJIT maps at its start costs no rings.
+
+| Executable memory | The process keeps its rings |
+|---|---|
+| What HotSpot, V8, Erlang, PHP, Ruby, LuaJIT, PCRE, libffi or JNA maps for itself | Yes, since they emit no `syscall`. That does not cover their plugins, a file that takes memory from libffi and makes no closure (except under the backstop), nor Ruby 3.1 with `--yjit` unless `NEARWIRE_FRONT_END` is `raw` |
+| Threads' stacks | Yes, unless a library that is loaded later makes them executable |
+| Other memory that is also writable, or shared, and all memory under `READ_IMPLIES_EXEC` | No |
+| A file that is no program, or a program's pages that are changed after its first thread or socket | No |
+| Those that were changed earlier | Unless the change has made a `syscall`, or lies just beside one |
+| Constants that a linker has put in a file's executable segment | Unless instructions lead to a `syscall` from an address that the file names or stores, or from one that sets its number. Pages that may hold one are not executable until the program runs them, which moves it to TCP. So does such a page that also has code |
+| Other memory, as it becomes executable | If it is at most 4 MiB, and a search finds no `syscall` |
+
+A process with such a generator's code asks the kernel whether a descriptor still names its socket, at each read, write and event on rings. That takes about 0.3 µs.
+Before it closes a socket on unread ring bytes, it looks for a copy among 1,024 other descriptors. A copy beyond those gets a reset.
+
+A copy of redirected code gets its own instructions back when it first runs, and its process moves to TCP.

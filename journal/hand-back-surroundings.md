@@ -1,5 +1,7 @@
 # A hand-back in hostile surroundings
 
+**This design has been replaced** by [the recall](recall.md).
+
 This adds to [hand-back](hand-back.md), and replaces what that entry says of waiting, `pidfd_getfd` and repair mode.
 
 ## The problem

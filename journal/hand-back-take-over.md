@@ -1,5 +1,7 @@
 # A hand-back that outlives its agent
 
+**This design has been replaced** by [the recall](recall.md).
+
 The times here are superseded: a guest now gives up after 5 s, and [marks the socket](hand-back-surroundings.md) so that no agent revives it.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Hand-back: returning unread ring bytes to the kernel
 
+**This design has been replaced** by [the recall](recall.md).
+
 Partly superseded. [Parcels](parcels.md) have made a hand-back rare, and [a later entry](hand-back-surroundings.md) replaces what is said
 here of waiting, `pidfd_getfd` and repair mode.
 

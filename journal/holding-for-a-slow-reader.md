@@ -1,5 +1,7 @@
 # Holding a bulk stream for a slow reader
 
+**This design has been replaced** by [a ring that always spills](no-hold.md).
+
 This supersedes the lengths of a hold, and the meaning of "lately", in [how much a socket takes](flow-control.md).
 
 ## The problem

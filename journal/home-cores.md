@@ -1,5 +1,7 @@
 # Home cores
 
+**Partly replaced.** Homes remain, and [one rule for placement](one-rule-for-placement.md) now sizes them.
+
 [Sizing the hearth](sizing-the-hearth.md) supersedes the planner's constants here, and the rule that a full host has no homes.
 
 ## The problem

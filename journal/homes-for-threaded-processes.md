@@ -1,5 +1,7 @@
 # Homes for threaded processes
 
+**Partly replaced.** Homes remain, and [one rule for placement](one-rule-for-placement.md) now sizes them.
+
 The first design tripled the p99 of an outside application, and could not answer a silent burst. It is in
 [threaded.patch](alternatives/homes/threaded.patch), which applies to commit eb40ef33. [The adopted one](#the-adopted-design) is at the end.
 

@@ -31,3 +31,19 @@ that kills for one of the nine calls, in a container started without a wrapper, 
 
 Every start now reads `/proc/self/status`, since `prctl(PR_GET_SECCOMP)` is itself an untried call. That is about 27,000 instructions. A program under a
 harmless filter from any other source, such as bubblewrap without a namespace of processes, now stays on TCP until the variable is set.
+
+## Reference: inherited filters
+
+These are the present rules in full. The manual has the common cases.
+
+A process cannot read its own filter, so Nearwire tries its calls in a child. It does that only if it has reason to think that the
+filter allows `clone`, `wait4`, `poll`, `fstat`, `fcntl`, `getpid`, `getppid`, `clock_gettime` and `rt_sigprocmask`.
+The child tries a wake-up on each descriptor below 4,736, and other calls and numbers by sample.
+
+| The filter comes from | What Nearwire does |
+|---|---|
+| A systemd unit with the drop-in, or a container under `nearwire-runc` or `nearwire-crun` | It reads the unit or the profile |
+| Anything else, such as a container without those runtimes | It stays on TCP, unless `NEARWIRE_SECCOMP_TRIAL=yes`. That is safe under the engines' own profiles |
+
+A process under a filter that nobody has vouched for takes the library out of its children's `LD_PRELOAD`. It leaves it in for a child that it gives
+`NEARWIRE_SECCOMP_TRIAL=yes`, unless it has changed its root. Further down, use `env NEARWIRE_SECCOMP_TRIAL=yes nearwire run -- PROGRAM`.

@@ -48,3 +48,26 @@ The file also ends three guesses: the pods' labels, the Services' names, and whe
 - Kustomize 5.7 refuses a file of patches that has only comments or an empty list. With nothing to advise, the file therefore has one patch that changes nothing.
 
 `tests/traffic/test_scheduler.py` repeats the chosen row with a pinned database, a workload's own rules and a later restart.
+
+## Reference: the patches
+
+These are the present rules in full. The manual has the common cases.
+
+A patch of a workload replaces all its pods. So `--kubernetes` patches only the workloads that the advice moves, and `--moves` limits the sum of their pods.
+
+| Object | Its patch |
+|---|---|
+| A Deployment or StatefulSet that moves | It prefers the advised nodes, with less weight than any preference of its own. A topology spread constraint keeps it from having more pods on one node than was advised |
+| A Service whose callers can then stay on their node | `trafficDistribution: PreferSameNode`, unless it is headless, has another such setting, or would give a replica over 1.5 times the mean load |
+
+These workloads stay, and their partners come to them:
+
+- one that is not in `--workloads`. Without that option only Services get patches, and each is taken to have its workload's name;
+- one with a `pinned` pod or a rule for `hosts`;
+- one that names its node, or has its own spread constraint on `kubernetes.io/hostname`;
+- a Deployment whose name has 57 characters or more, since its pods' names do not show its kind.
+
+A workload with a pod anti-affinity is gathered no further than it is today. The advice knows no zones, so give a workload its own constraint for those.
+
+The constraint is on the difference between nodes. If a patched workload grows until it has filled every node that has room, and some node has none, further pods stay pending. Ask for advice again when you scale a workload, or when its partners have moved. New patches replace the earlier ones' preferences.
+The scheduler weighs preferences against other things, so it may reach a lower local share than the advice.

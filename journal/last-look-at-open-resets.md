@@ -1,5 +1,7 @@
 # A last look at the open faults of sockets that change hands
 
+**Partly replaced.** The hand-backs and hand-overs that this speaks of have given way to [the recall](recall.md).
+
 A model checked the argument of each against the code, and looked for a small fix. A name is a script in `tests/bugs`.
 
 | Fault | Finding |

@@ -55,3 +55,93 @@ The real danger was `vm depart` or `vm remove`, which lift the refusal and tell 
 
 `test_moves.py` takes two to five minutes. It has passed three times, which is too seldom to know that it never fails by chance. So it is run by hand. CI runs `test_prepare.py`, which starts no VM.
 libvirt logs "no device found with alias nearwire-device1" at each unplug. It does no harm.
+
+## Reference: libvirt and QEMU
+
+These are the present rules in full. The manual has the common cases.
+
+### Commands
+
+| `nearwire libvirt` | What it does |
+|---|---|
+| `prepare DOMAIN` | Adds an IOMMU, a serial port, a second monitor, and root ports for `--peers` other VMs (default 7, at most 63, and about 12 for each of its processors). `--tenant` sets the tenant. `--undo` takes out all but the IOMMU. Run it again for a clone, and after you add a PCI device to the definition |
+| `add DOMAIN` | Adds a running domain that the agent lacks: one that was started or restored without the agent or the hook, or any after `nearwire agent leave --undo`. It also takes up new addresses from `prepare` |
+| `migrate DOMAIN URI [-- OPTION...]` | Departs and runs `virsh migrate --live` with those options. After a failure or Ctrl-C the VM stays, and its rings return. `--postcopy` and `--dname` are refused |
+| `save DOMAIN FILE` | Departs and runs `virsh save`. Restore it with `virsh restore`. Its partners wait for `--within` seconds (default 900) |
+| `depart DOMAIN` | Lets you or another tool run `virsh migrate`, `save` or `managedsave`. `nearwire vm arrive DOMAIN` calls that off |
+
+Without a departure, libvirt refuses to migrate or save the domain. The refusal says what to run, in the name of a disk image that the VM never sees:
+
+```
+cannot migrate domain: The vmdk format used by node 'run-nearwire-libvirt-depart' does not support live migration
+```
+
+The host that receives or restores a domain needs the hook. For a migration, its agent must be running too.
+`libvirt-guests` with `ON_SHUTDOWN=suspend` runs no departure, so it cannot save a prepared domain. Use `ON_SHUTDOWN=shutdown`, which is Debian's default.
+
+### When a move is cut short
+
+| What happened | Result | What to run |
+|---|---|---|
+| Either host's `libvirtd` died during the copy | The VM stays, and its rings return | The same command again |
+| The command and its `virsh` were killed by `SIGKILL` | The VM stays, on TCP | `nearwire vm arrive DOMAIN` |
+| The domain was restored while the agent was down | It runs, on TCP | `nearwire libvirt add DOMAIN`, once the agent runs |
+
+### Snapshots
+
+Use `virsh snapshot-create-as --disk-only`, or shut the domain down first. Neither needs a departure.
+An internal snapshot of a running domain is refused even after a departure, because libvirt would revert to it without Nearwire's devices:
+
+```
+Device 'nearwire-needs-disk-only' is writable but does not support snapshots
+```
+
+### Taking it out
+
+**Restore every saved domain first,** managed saves included. Its image cannot be restored without the package and the hook.
+
+```sh
+rm /etc/default/grub.d/nearwire-guest.cfg; update-grub; apt remove nearwire; poweroff  # in each VM
+nearwire libvirt prepare cache --undo --apply; virsh start cache                       # for each domain
+rm /etc/libvirt/hooks/qemu.d/nearwire; apt remove nearwire                             # on every host
+```
+
+If you only remove the host's package, the hook does nothing, and prepared domains still start. One that was running cannot be migrated or saved until it has been shut down and started.
+
+### Plain QEMU
+
+Set up the VM as in step 3 of [the example](../docs/real-vms.md#an-example-with-libvirt), and add these to QEMU's command line. It needs one root port, and one more for each peer.
+
+```sh
+-M q35,kernel-irqchip=split -device intel-iommu,intremap=on
+-qmp unix:/run/cache.qmp,server=on,wait=off
+-device virtio-serial -chardev socket,id=port,path=/run/cache.port,server=on,wait=off
+-device virtserialport,id=agent,chardev=port,name=org.nearwire.agent
+-device pcie-root-port,id=nearwire0,chassis=1,io-reserve=0
+-device pcie-root-port,id=nearwire1,chassis=2,io-reserve=0
+```
+
+That QMP socket must be Nearwire's alone. An emulated VM with one processor also needs `-smp 1,maxcpus=2`.
+
+```sh
+nearwire vm add cache --qemu /run/cache.qmp --address 10.0.0.12
+# Start the next QEMU on host2, with the same options and -incoming defer. Then:
+nearwire vm migrate cache --via 'ssh root@host2' --qemu /run/cache.qmp --uri tcp:host2:4444
+```
+
+`nearwire vm save` and `nearwire vm restore` go through a file.
+
+`vm migrate` needs the source's agent for its last step. If that agent is absent then, the VM stays paused until it is back.
+If `vm migrate` or `vm save` says that the VM "may yet move", it has left the next QEMU or `FILE.part` in place. Run `nearwire vm arrive NAME` on the source.
+If that succeeds, the VM has stayed. If it says that QEMU has no VM to run, the VM has left.
+
+### Limits
+
+- A VM needs x86-64 Linux, q35, and physical addresses of 40 bits or more. Its kernel must not be locked down, which rules out Secure Boot.
+- The host and the VM need the same release of Nearwire.
+- `nearwire traffic` and `advise` leave these VMs out, and `status` counts their TCP bytes as unseen.
+- Connections go to TCP when either agent ends or reloads, and return with the next. While the host has no agent, QEMU still refuses to migrate.
+- Each pair of VMs shares 32 MiB, which serves 16 pairs of processes. Others use TCP, as do connections between such a VM and a container.
+- After a restore, a connection that was in the file sends a whole window over TCP, and at least 64 KiB, before its own bytes use a ring. So a second restore of that file finds it out of date, as on plain TCP.
+- Reverting to a snapshot that includes memory is not supported. Under plain QEMU, nothing refuses `loadvm`.
+- Under AppArmor, only a start, a save and a restore have been run. Nothing has been run under SELinux.

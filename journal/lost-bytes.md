@@ -1,5 +1,7 @@
 # A reader that dies on unread ring bytes
 
+**Partly replaced.** The hand-backs and hand-overs that this speaks of have given way to [the recall](recall.md).
+
 Partly superseded. With [the state machine](socket-state-machine.md) a writer keeps its slot, and never waits for the agent.
 
 ## The problem

@@ -107,3 +107,71 @@ for `membarrier` again. A checkpoint also pays for one `runc state`.
 
 `lab chaos --criu` ran twice, on 2 hosts of 4 VMs. In the first run a VM that crashed during its move was awaited, and errors took up to 8 s. The lab's anchor outlives a dump, so the lab now asks for
 no time limit. The second run, with 17 moves, held every rule but one: five errors came late, such as by 0.195 s. In the one that we read, a VM crashed during its move while its partner was in a move of 4.9 s. We did not trace it.
+
+## Reference: rare cases in a move
+
+These are the present rules in full. The manual has the common cases.
+
+### Rare cases in a container's move
+
+| If | Then |
+|---|---|
+| CRIU's log says `recv failed` | The peer had acknowledged part of a segment, which CRIU cannot dump. The container runs on, so checkpoint it again |
+| A handshake is under way during the dump | That connection can be reset, since CRIU does not save it |
+| A connection was reset before the dump, and its program had not yet read the error | CRIU loses the error, so the agent notes it on the socket. A program under Nearwire reads the remaining bytes and then `ECONNRESET`, after any number of moves |
+| A peer resets a connection between the departure and the dump | The reset is dropped, and [drawn again after the arrival](asking-before-a-reset.md#reference-crash-detection). If other programs stay in the namespace, or the error comes from the loopback or a timeout, the agent notes it when it sees CRIU begin. If it misses that, the connection reads a clean end, as without Nearwire |
+| The container is in a podman pod | Its partners wait even if the pod is removed. So do those of the pod's other containers, unless a FIN or a reset has reached them. Restore it before you start any other container in the new pod, whose infra container must have its default name |
+| The container uses the host's network | The whole host departs for as long as the dump takes. Its connections use TCP meanwhile, and hear of crashes afterwards |
+| The CNI plugin or a new pod takes a checkpointed container's address | It is registered when `nearwire-runc` starts or restores a container there, or else after a minute. An empty pod waits for as long as the checkpoint's partners do |
+| The new host has another build of Nearwire | The container keeps its own library, which that host stores in `/var/lib/nearwire/builds`. You may delete a folder there once no container uses it |
+| Nearwire was upgraded while the container ran | CRIU saves the deleted library too, and must be able to write to `/usr/lib/nearwire` at the restore. If that library is from 0.4.0 or is over 1 MiB, the checkpoint fails and the container runs on |
+| Release 0.4.0 made the checkpoint | It needs the library of that release, which an upgrade keeps in `/usr/lib/nearwire-0.4.0`, or under your own prefix. Copy that folder to a host that never had the same build. A purge or `make uninstall` deletes it |
+| The hosts are in no fleet, or the new host's agent is down or runs in a pod | A packet that arrives between podman's setting up of the address and its call of the runtime resets its connection, as without Nearwire |
+
+### Moving a process with CRIU alone
+
+This moves the namespace `db` from the host `one` to the host `two`. Give `depart` and `arrive` the folder of CRIU's images. Pre-dumps may come before the departure. After it, the VM hears of its peers' crashes and resets only when it arrives. Connect the new namespace to the network only after the restore.
+
+```sh
+# On one:
+nearwire vm depart db --images images
+nsenter --net=/run/netns/db criu dump --tcp-established --network-lock nftables -D images -t 4242
+# Take db's link off the network, and copy images to two. There, in a namespace with the same address:
+nsenter --net=/run/netns/db criu restore --tcp-established -D images -d
+nearwire vm arrive db --netns /run/netns/db --pid 4242 --images images
+```
+
+Then run `nearwire vm remove db` on `one`. `depart --within SECONDS` says how long its partners wait, which is 15 minutes by default. Without `--images`, restored connections stay on TCP, and `ss` gives the reason `unverified`.
+Give CRIU `--file-locks` if several processes hold one connection, or a forked child has taken one through `exec`. After a dump or a restore, each socket sends its peer's window, and at least 64 KiB, over TCP before it writes to a ring. So if you later restore an older image, that connection delivers nothing more, as on TCP.
+
+### Moving a container
+
+This moves a busy Redis from the host `one` to the host `two`, which are in [one fleet](../docs/fleet.md#joining-hosts). Both have the image, and a podman network `lan` on the same
+Ethernet segment, so that the address can move. Both have `runtime = "/usr/bin/nearwire-runc"` under `[engine]` in `containers.conf`, since Debian's crun cannot checkpoint.
+
+```sh
+# On one:
+podman run -d --name db --network lan --ip 10.99.0.10 docker.io/library/redis redis-server --protected-mode no
+# On two:
+podman run -d --name counter --network lan --ip 10.99.0.11 docker.io/library/redis redis-cli -h 10.99.0.10 -r -1 -i 0.01 incr x
+nearwire ss counter        # PATH is tcp, since the peer is on another host
+# On one:
+podman container checkpoint --tcp-established --export db.tar db
+podman rm db
+scp db.tar two:
+# On two:
+podman container restore --tcp-established --import db.tar
+nearwire ss counter        # the same connection, whose PATH is now shm
+podman logs counter        # it has counted on, with no gap
+```
+
+Packets that were sent during the move are sent again at TCP's next timeout, so a connection may be silent for up to twice as long as the move took.
+`runc checkpoint` and `runc restore` work in the same way through `nearwire-runc`.
+
+| If | Then |
+|---|---|
+| The checkpoint fails, is interrupted or has `--leave-running` | The container runs on. It returns to rings, unless you had departed it yourself |
+| You restore a checkpoint that had `--leave-running` | Connections within the container go on. Its others deliver nothing more, even if they were idle, and end when TCP gives an error |
+| The container is paused, as containerd and CRI-O do before a checkpoint | Its programs run for a moment before the dump, to let go of their shared memory. It is then paused again |
+| The restore fails | Restore the same file again, on any host |
+| Nothing restores it within 15 minutes | Its partners get an error. The annotation `nearwire/move-seconds` sets another time |

@@ -1,5 +1,7 @@
 # Needless resets after a clean end
 
+**Partly replaced.** The hand-backs and hand-overs that this speaks of have given way to [the recall](recall.md).
+
 ## The problem
 
 [The check of 0.3.0](checking-0.3.0.md) left a few resets untraced. Each came in place of an EOF, after every byte had been read, about once in 18,000

@@ -1,5 +1,7 @@
 # Old suspicions about holders and hand-backs
 
+**Partly replaced.** The hand-backs and hand-overs that this speaks of have given way to [the recall](recall.md).
+
 A model that reviewed release 0.3.0 listed these from the code and the journal. Each was looked at again after
 [the new rules](changing-hands.md). A name is a script in `tests/bugs`.
 

@@ -111,3 +111,87 @@ turns the submission into a no-op. One that fails is left for the kernel to fail
 - Each `dlopen` and `dlclose` leaked a page of stubs if other memory took the library's addresses. Our own test reloaded it at the same place every time. Stubs are now
   reused once their jumps are gone.
 - The direct path added its bytes to the mailbox's page while another thread replaced that page, and lost 20 of 20,000.
+
+## Reference: how programs get in
+
+These are the present rules in full. The manual has the common cases.
+
+Nearwire *redirects* a program's system calls: in memory, it replaces the bytes before each `syscall` instruction that
+matters with a jump. That needs no root and no recompiling. `nearwire run` chooses one of two ways in, for the program
+and for each that it executes.
+
+| Way in | For | When it redirects |
+|---|---|---|
+| The *library*, `libnearwire.so` in `LD_PRELOAD` | Dynamic programs, with musl or with glibc 2.17 or later | Before the first thread, TCP socket, epoll set, `posix_spawn`, `pidfd_spawn`, `system`, `popen` or `wordexp` |
+| The *loader*, `nearwire-loader` | Go and static programs | Before the program starts |
+
+A child whose environment lacks `LD_PRELOAD` runs outside Nearwire. A program under Nearwire sees a row of colons there in place of the library's name.
+A dynamic linker ignores those, and Nearwire puts the library back at each `exec`, as an open descriptor that the next program closes. To see whether a program has it, look in `/proc/PID/maps`.
+
+The library is left out for a child that could not load it: after a `chroot` or an uninstall, or if the child is unreadable, gains privileges or is not an x86-64 program.
+So it is if the `exec` goes round libc before the first thread or socket, or has over 8,192 variables or under two free descriptors. A static program that does not
+get the loader has no library to pass on, so its children stay on TCP too. `NEARWIRE_FRONT_END=raw` uses the loader for every program.
+`NEARWIRE_FRONT_END=libc` never uses it, which lets a debugger start a Go or static program.
+
+### What stays on TCP
+
+A program runs unharmed on TCP if:
+
+- it installs a seccomp filter, or [inherits one](inherited-filters.md#reference-inherited-filters) that may refuse a call that Nearwire needs, or kill for it;
+- it has an `int $0x80`, or a `syscall` that is not [shown to be safe to redirect](safe-sites.md#reference-which-instructions-are-redirected);
+- it [generates code](generated-code.md#reference-generated-code) that may have one;
+- it forbids itself the time-stamp counter, by `PR_SET_TSC`;
+- it has an instruction that sets the register by which Nearwire finds each thread: `wrfsbase` under the library, and
+  `wrgsbase` under the loader;
+- its main thread has ended, and others run on;
+- it has a thread that the library did not see start, or has no `/proc`, or runs under Valgrind;
+- its policy forbids memory that is both writable and executable, and it may not write to `/proc/self/mem`;
+- it uses an io_uring in a way that Nearwire cannot follow. Otherwise only the sockets that it gives to io_uring stay on TCP.
+  Those ways are `SQPOLL`, a registered or duplicated ring descriptor, a ring from another process, messages on Unix
+  sockets or registered files, `madvise`, epoll changes behind other operations, and operations newer than Linux 6.1.
+  Before Linux 5.16, so is a second io_uring.
+
+A Go or static program also stays there if:
+
+- it is setuid, unreadable or packed, or has file capabilities;
+- it has an AppArmor profile or SELinux label of its own, or such a module is active and `ptrace` is forbidden;
+- it is started by `fexecve`, with over 8,192 variables, or on a processor without FSGSBASE.
+
+### Limits
+
+These go round the library. The backstop catches their reads, writes, `splice`, `sendfile`, `execve`, `dup` and `close`, and without it they can miss bytes with no error:
+
+- A `syscall` that a program writes into a known generator's memory or onto an executable stack, or writes by way of `/proc/PID/mem` after its first thread or socket.
+- A jump straight to a `syscall` that is not [exposed](safe-sites.md#reference-which-instructions-are-redirected), by an address that the program has searched for or computed.
+- A uprobe in the middle of a function, on the last few bytes before a `syscall`. It can also crash the program.
+
+Other limits:
+
+- A copy of redirected code, or an unforeseen jump into a room, crashes under the program's own seccomp filter, or while `SIGSEGV` is blocked. Constants that may hold a `syscall` crash if they first run with that blocked.
+- A copy of a site that is not exposed can make the wrong call, if it lies within about 50 KiB of its original and was read before that place became writable or has had to borrow its neighbours' place.
+- Where a `ret` comes straight after a `syscall`, the jump may end in the padding behind it. A copy without that padding goes astray, as does a copy of only part of a routine.
+- Each exposed site takes a page of memory. A debugger cannot name the caller of a thread that is blocked in its `syscall`.
+- Each thread's 128 KiB of extra address space counts against `ulimit -v`. It counts against `ulimit -l` only for an `mlockall` under a filter.
+- If you give a static program the library in `LD_PRELOAD` yourself, it may pass that into a `chroot`, whose linker complains on standard error.
+- systemd and a launcher that vouches for its own filter may name the library by its path. If you delete the file by hand in the instant of such a start, the linker complains too. So a program whose standard error is a socket gets no library in that way: put `nearwire run --` before it.
+- The library is not marked for shadow stacks, so glibc turns them off.
+- With glibc before 2.34, a program that defines `__asan_default_options` may need `ASAN_OPTIONS=verify_asan_link_order=0`.
+
+Under the loader there are further differences:
+
+- Other processes see the loader in `/proc/PID/exe`. So `start-stop-daemon --exec` does not match, and Delve needs the program's path.
+- Once a program that is not root's has installed a seccomp filter, its `/proc/self/exe` leads to the path that it started from.
+- If the filter forbids `rt_sigprocmask` or looks at its arguments, a path at a bad address raises `SIGSEGV` in place of `EFAULT`.
+  If it does so for `getpid`, a child that is forked later finds the loader in its own `/proc/PID/exe`.
+- The kernel does not refuse writes to the running program's file, so replace it by a rename.
+- The GS register is taken. A program that sets it by `arch_prctl` moves to TCP.
+- While a Go program keeps writing to rings, a goroutine can wait for a second thread until the first has written nothing for 0.25 ms, and for 1 ms at most.
+  The program then has one more POSIX timer, whose `SIGURG` it does not see.
+
+### Costs
+
+The search for instructions slows a program's first start, so its results are saved: root's in `/var/cache/nearwire/sites`, and
+other users' in `/tmp/nearwire-sites-UID`. They are checked before use, and may be deleted. For a read-only image, run
+its program once as root while building it.
+
+The search also reads all the constants that a linker has made executable. That is slow for files with hundreds of megabytes of them, such as LLVM's and CUDA's libraries.

@@ -123,3 +123,31 @@ The share of bytes on rings, the wait that shrank on larger hosts, the counts of
 With 240 migrations a minute, two runs had a p99 of 6 and 12 ms against TCP's 2 and 3, and a p99.9 of 36 and 42 ms against 7 and 37. The longest pauses were 60 and 102 ms, against 11 and 54.
 **The guess was a retransmission timer,** since 200, 400 and 800 ms add up to the 1,400 that had been seen. But no VM's kernel counted a timeout in three runs, and no link dropped more than about one frame for each VM, on either path.
 So the tail here was of the size of the lab's own pauses. No burst of seconds came, and those of 1,400 ms, which were seen while up to half of the cores were stolen, are still not explained.
+
+## Reference: the rules of homes
+
+These are the present rules in full. The manual has the common cases.
+
+A lightly loaded host spends much of its CPU time waking idle cores. So the agent gathers its processes on a few cores, within the operator's affinity.
+One rule decides how few: **a turn may wait 55 µs for its core, on average.** With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is about T × b^k / (1 − b).
+Ten times a second the agent measures loads and turns, and takes the first of these that fits.
+
+| When | Homes |
+|---|---|
+| The load is light | One core. Above a quarter of a core, a mesh of many services shares three |
+| Single cores keep to the rule, and there are under 12 processes for each of the host's cores | Each process has one of the fewest cores, or several if it needs them |
+| A mesh would fill the host without homes | The same, on every core. Turns would wait there in any case |
+| A shared home keeps to the rule | All share the fewest cores |
+| Otherwise, or if most of the load is one or two loops that each fill a core | None |
+
+Except on a full host, one free core stays out. The agent's own threads keep to the cores that are no homes, until those have been too few for 300 ms, or other work starves it there. The threads that detect crashes may always run anywhere.
+A host that is mostly threaded is spread over all cores that may be homes, since threads gain by keeping to one core and little by sharing it. Nobody gets a home while threaded services with turns of over 0.4 ms have a quarter of the load.
+
+Each thread that waits for rings moves itself home, and takes the policy `SCHED_BATCH`. A process leaves when two turns close together are 3 ms late or long, when the agent is silent for a second, and before any
+call that could see or pass on its affinity. A new thread shares its parent's home if most recent ones went on to use a ring, and otherwise starts with every core. A threaded process also leaves when it fills 80% of its home.
+If it computes for 10 ms without using a ring, the agent releases it. A Go program leaves when a turn has written nothing for 0.25 ms, since its collections and fan-outs need many cores at once.
+
+Two blocking threads that take turns on one connection may instead take a *seat*: one core, which both pick from the
+numbers of their channel and slot. They keep it while it halves the time that a wake-up takes.
+The two ends of a stream of over half a GB a second try a seat too. Each keeps it while a byte takes no more of its CPU time, and the stream keeps two thirds of its speed.
+A slower stream must keep nearly all of it. They part once a second to measure again.

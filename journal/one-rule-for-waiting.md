@@ -127,3 +127,32 @@ meet that. Such a reader now acknowledges at once.
 
 At 40%, with the services packed, waking and switching are still 39% of the time. The wait's own code takes twice the floor's samples,
 12% against 6%. Ringing a bell by `shutdown` costs 3.5% more than an eventfd would, but an eventfd's other holder could make the writer block.
+
+## Reference: waiting and flow control
+
+These are the present rules in full. The manual has the common cases.
+
+### Waiting
+
+A writer flags its slot, and rings a bell only if the reader has said that it sleeps. A busy epoll set reads one cache line
+for each of up to 32 channels. One that often sleeps leaves its requests for bells standing, and reads only the channels that have rung.
+Both report sockets in the order in which their bytes arrived. After a long sleep, a set prefetches the lines that its turn will touch. A thread that waits for one socket
+sleeps on its ring's futex, and one such sleeper watches the kernel for the others.
+Threads that each poll one socket beside the same pipes sleep on their futexes too. One of them is in the kernel's `poll` on those pipes, and wakes the others, which then ask the kernel themselves.
+
+A thread spins only with CPU time that spinning has saved it, and a microsecond for each event of a large batch.
+A busy event loop puts off its bells until its next wait,
+but only for readers that have promised to wake by themselves within 4 ms.
+
+### Flow control
+
+A writer whose ring is full yields to its reader for a moment, inside its call. Each byte on a ring pays for a nanosecond of that, up to 2 ms.
+A thread that moves over half a GB a second on one channel sleeps instead, for 4 ms at most, and its reader wakes it.
+An epoll loop stops waiting once its turn has lasted 0.1 s, so that it gets `EAGAIN` and serves its other clients.
+Then it recalls the ring and spills, so a socket takes all that TCP's would, and only the kernel ever refuses a write.
+A stream whose reader is much slower stays on TCP until the reader has caught up. The agent grows a busy pool within the
+host's budget, and no writer waits for that.
+
+Ring bytes pass the kernel's socket by. So a read or write on rings does its *upkeep* if none has for 4 ms. It asks the
+kernel for errors, and whether the descriptor still names the socket, unless an epoll set has just done so. It also grows the send buffer with the ring's bursts.
+Bytes that stand still in a ring are recalled, so the kernel's own timers judge a stalled reader.

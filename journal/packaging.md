@@ -65,3 +65,14 @@ it is behind a mutex now. ASan and UBSan reported nothing.
 
 The whole suite, then of 49 tests, took 26 minutes under `taskset` on two cores that other work shared. All passed but `fuzz`, whose
 target did not compile at that commit on any number of cores. It and the tests added here passed on the two cores afterwards.
+
+## Reference: services under systemd
+
+These are the present rules in full. The manual has the common cases.
+
+These apply to a service that has [the drop-in](../docs/install.md#a-systemd-service).
+
+- Order the service after `network.target`, so that the machine has its addresses when it is registered. The drop-in orders it after the agent, and so after `local-fs.target`.
+- A service stays on TCP if its sandbox hides `/usr/lib/nearwire` or forbids executing from it. The system's log says so.
+- To put `host` in another tenant, run `nearwire vm add host --netns /proc/1/ns/net --tenant NAME`. No service's start undoes that, or the addresses that you give. After `nearwire vm remove host`, only `vm add` or a reboot brings it back.
+- If another VM is called `host`, the machine gets a number after that name.

@@ -1,5 +1,7 @@
 # The agent's cost on a dense host
 
+**This design has been replaced** by [tickets and claims](birth.md).
+
 The agent took 0.55 cores in `bench dense`. These are the shares of 2,647 samples, with 110 VMs and 50,000 connections on 4 overloaded cores.
 
 | Part | Percent |

@@ -1,5 +1,7 @@
 # Pairing on a dense host
 
+**This design has been replaced** by [tickets and claims](birth.md).
+
 This follows [pairing in rounds](pairing-in-rounds.md) and [connections that are too quiet](too-quiet-for-rings.md). The machine is that of [cold turns](cold-turns.md).
 
 ## What a pairing is worth

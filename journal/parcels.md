@@ -1,5 +1,7 @@
 # Unread bytes across exec and descriptor passing
 
+**This design has been replaced** by [the recall](recall.md).
+
 ## The problem
 
 Every `exec` or `SCM_RIGHTS` of a socket with unread ring bytes needed a [hand-back](hand-back.md): 4 ms or more, a running agent, and

@@ -1,5 +1,7 @@
 # Trials of placement
 
+**Partly replaced.** Homes remain, and [one rule for placement](one-rule-for-placement.md) now sizes them.
+
 [The figures before 0.5.0](figures-before-0.5.0.md) had losses that placement might cure. [Goals and bounds](goals-and-bounds.md) has the profiles.
 
 ## Method

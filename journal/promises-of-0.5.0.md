@@ -27,7 +27,7 @@ Every run below used commit `6f0b4766` and a seed of its own. None is left out.
 ## The runs
 
 A had 8 cores to itself. B, D, F and H ran at once on 8 cores, at a load average of 66. C had 12 cores, which E and G then shared, and I had them alone.
-The commands are those of [the soaks](../docs/soaks.md) and [the dense host](soaking-a-dense-host.md). F and G are `lab chaos --criu --hosts 2 --vms 4 --larkspur-connections 0`, and G has `--migration-rate 150`.
+The commands are those of [the soaks](#the-manuals-account-of-the-soaks) and [the dense host](soaking-a-dense-host.md). F and G are `lab chaos --criu --hosts 2 --vms 4 --larkspur-connections 0`, and G has `--migration-rate 150`.
 
 | Run | Seed | Seconds | GB | Migrations | Errors that the judge found late | Waits of over 2 s, excused or not | Other rules broken |
 |---|---|---|---|---|---|---|---|
@@ -68,3 +68,40 @@ The verdict shows three cases of each broken rule, and we read those.
   Each began at a move, and a kernel held unacknowledged bytes and waited for its retry. A restored socket's long timeout is the likely cause, but there was no control on TCP.
 
 `criu restore` also failed five times in F and twice in G. The judge excused those, and we did not check why. Two said that CRIU could not set its own `RLIMIT_NOFILE`.
+
+## The manual's account of the soaks
+
+The results are of 0.5.0. The list of what is unchecked still holds.
+
+Two *soaks* cause faults under load, while their programs record what they send and receive. A checker then judges the record against each promise.
+
+    sudo nearwire lab chaos --seed N --seconds 480 --hosts 4 --vms 40 --programs 1 --calls 2 --budget-mib 256 \
+        --larkspur-connections 12000 --larkspur-rate 300 --go-stream build/tests/bin/chaos-stream-go
+
+Each minute of the first soak brings 600 migrations and 30 VM crashes. Other faults kill or freeze agents, crash hosts,
+cut or congest links, step clocks, stall disks and tighten programs' limits. Half of its programs set no keepalive, and one in six forks, lends and passes its sockets.
+`man nearwire-lab` defines its rules.
+
+    sudo PYTHONPATH=tests/support /usr/bin/python3 tests/chaos/soak_hands.py FOLDER --seed N --seconds 240 --pairs 24
+
+The second soak's programs fork, execute other programs, pass their sockets and die on unread bytes, while VMs migrate
+and crash and agents are killed. Half of its sockets have no keepalive. With `--late`, each connection is on rings when it first changes hands.
+`tests/chaos/test_mortals.py` adds programs that are killed at any instruction, and `MORTALS_SECONDS` makes it a soak too.
+
+At commit `6f0b4766`, the first soak ran twice at that size, for 104 and 150 s, on 8 shared cores and on 12. It checked 90 GB through 2,452 migrations and 127 VM crashes.
+It kept every rule but for one error, which came after 2.08 s to a partner that was migrating. Of 735 partners of a crash, 14 waited over 2 s with a second fault, for 10.8 s at most.
+The second soak ran for the same times. It checked 12 GB at 8,124 ends and found no breach. Over a quarter of those ends read from rings, which carried 1% of the bytes.
+
+With two hosts of 110 VMs and 50,000 connections on 8 cores, a run of 120 s found no wrong byte, false EOF, needless reset or leak in 24 GB. **87 of its 279 errors were late, and took up to 4.5 s.**
+Nearly all were for one host's crash, just after which the partners' agent was killed.
+Two runs with `--criu` had no wrong byte, but 15 late errors, four waits of over 5 s and one needless reset, of a connection that was never accepted.
+[The journal](promises-of-0.5.0.md) has each promise and its evidence.
+
+The soaks leave these things unchecked:
+
+- The lab's VMs share a kernel, so isolation from another VM's root is tested only through the agent's interface.
+- The first soak judges the shop's bytes and unanswered requests, but not its errors or their delay.
+- It excuses a reset behind a partition or a silent queue of 1 s, although plain TCP would keep that connection.
+- It accepts an end of file from a program that was killed on unread bytes. The second soak judges that.
+- Their full and stalled disks do not reach the agent's live state in `/run`.
+- The library's only sanitizer is UBSan, except in its ring code.

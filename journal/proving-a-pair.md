@@ -1,5 +1,7 @@
 # Sequence numbers prove a pair
 
+**Partly replaced.** Most pairs are now proved by [tickets and claims](birth.md), and this serves those that have no ticket.
+
 Release 0.3.0 paired two offers whose addresses mirrored each other, after the translations that conntrack showed. It
 checked each end against the kernel, but compared nothing that only the two ends of one connection share. Wherever it
 misread a translation, ends of different connections got one slot.
@@ -30,3 +32,23 @@ way, as by SYNPROXY, or if `TCP_REPAIR` has rebuilt either socket, which restart
 **The leads.** `tests/agent/test_agent_proofs.py` has a transparent proxy, two routing domains in one VM, and a REDIRECT
 whose port clashes with a direct connection's. All three gave wrong answers on 0.3.0, the last only where the host is itself
 the VM. The routing domains are two bound devices with rules of their own, which is how a VRF's sockets look to the agent.
+
+## Reference: connections without a ticket
+
+These are the present rules in full. The manual has the common cases.
+
+Two BPF programs on a cgroup prove each connection's ends at its handshake, so that they take rings without the agent. The service attaches them to `/sys/fs/cgroup` by `nearwire tickets attach`, and the Helm chart by the setting `cgroup`.
+They need cgroup2, `CONFIG_CGROUP_BPF` and `CONFIG_DEBUG_INFO_BTF`, and `nearwire doctor` warns if they are absent. They run at each TCP handshake and each `getsockopt` on the machine, and their table takes about 35 MiB.
+
+The agent itself pairs a connection that has no ticket, which costs much more CPU time. It does that after six calls, or after up to 1,536 in a process whose recent connections ended too soon to repay it. These have no ticket:
+
+- a connection that is dialled by a process whose connections close within a second and average under 7 requests, or under 20 if each has a thread of its own;
+- a connection that is older than the programs, has been restored, has changed hands, or is in a VM under QEMU;
+- a connection whose handshake took over a second, as it can with `TCP_DEFER_ACCEPT`;
+- every connection of a VM in whose namespace, or whose host's, nftables or iptables has had a rule for a conntrack helper since the last reload. The agent finds a new rule within a second. A connection that has a helper stays on TCP.
+  Put the port in `tcp.ports` if a helper is assigned in another way, or in another conntrack zone, and the port is not the helper's usual one.
+
+Once a server has forked 32 times, a child's inherited connection stays on TCP for 64 calls, or for 1,024 while the server forks over 50 times a second.
+
+To go without tickets, set `Environment=NEARWIRE_TICKETS=0` with `systemctl edit nearwire`. Then run `nearwire agent drain`, `nearwire tickets detach` and `nearwire agent undrain`. Removing the package detaches them too.
+If you have set `cgroup`, give that folder to `tickets detach --cgroup`.

@@ -1,5 +1,7 @@
 # Resets beside an idle child
 
+**This design has been replaced** by [the recall](recall.md).
+
 An [idle child](beside-an-idle-child.md) must add no way to reset a healthy connection. Two were known, and a test found a third.
 
 | Reset | Cure | Not chosen |

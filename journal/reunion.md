@@ -1,5 +1,7 @@
 # Getting back on rings after a migration
 
+**This design has been replaced** by [tickets and claims](birth.md).
+
 ## The problem
 
 A Go HTTP service with 10,000 connections had 14% of its bytes on rings in its ten-minute run under migration, and

@@ -1,5 +1,7 @@
 # Rings that outlive a child
 
+**This design has been replaced** by [the recall](recall.md).
+
 This replaces [returning to rings after a fork](after-a-fork.md).
 
 ## The problem

@@ -44,3 +44,22 @@ A jump to an address that code has searched for or has [computed far from the ju
 - `tests/raw/missed_calls.cpp` recognises the short jump to padding as a redirection.
 - `test_an_inherited_connection_is_taken_up_only_once_it_is_busy` expects TCP, since a socket that has changed hands stays there.
 - `madvise_leaves_old_data_after_dlclose.sh` gained a loop that makes it fail every time on 0.3.0.
+
+## Reference: which instructions are redirected
+
+These are the present rules in full. The manual has the common cases.
+
+A `syscall` is redirected only if all of these hold.
+
+- Its file can be read and has section headers, and the code in memory is the same, with no breakpoint.
+- The code after it sets the arithmetic flags before it reads them, since the jump's way does not keep them.
+- There is room for a jump in which nothing lands: no branch, case of a switch, symbol or stored address. The room may be the `syscall` alone, if its routine has padding or other instructions to spare nearby.
+- Each indirect jump of its function uses a plain pointer, or a table of cases that the search reads. A computed `goto` does neither, nor
+  does a position-independent switch that reaches its table by a 64-bit distance, as in the larger code models.
+- No other code adds to an address in that function and jumps there.
+- The room leaves each function's first instruction in place, so uprobes on functions work.
+
+No search can foresee an address that distant code computes. So a site in a program's own code is *exposed*: its `syscall` moves too,
+and any jump into its room faults and is sent on to the right instruction. That covers every file except a shared libc, a linker and a Go program.
+In a static program it covers each function whose address the file names. Calls that the search knows for `futex`, `munmap`, an exit or
+a signal's return are left as they are. An exposed site that cannot be made safe in that way is left too, and keeps its process on TCP.

@@ -42,3 +42,15 @@ Samples came out whole while VMs migrated, crashed and restarted, and while an a
 - 256 waiting requests for `/traffic` fill the port, so `/metrics` is refused until their sample ends. As many idle connections do the same.
 - Bytes that a connection sent over TCP before it paired in the same sample show as `tcp` with the reason `on_rings`.
 - `--kubernetes` printed nothing if no two pods would gain. It now says so.
+
+## Reference: how exact a sample is
+
+These are the present rules in full. The manual has the common cases.
+
+- A message on rings is one write. On TCP, messages are estimated from the number and fullness of the segments. That is about a quarter too high for a mix of small and large ones.
+- What a VM sent on connections that closed during the sample is shared equally among those that it closed in the last minute. They have the reason `unseen`. The peer is `(unknown)` if no VM closed first.
+- An agent does no accounting between samples. Its port has no authentication, so there it repeats its last sample for 1 s, and longer by 0.5 s for each VM and 2 s for each 1,000 sockets.
+- A pair's port is the one that reaches the server's VM, before any redirection to a sidecar. The answers to a masquerading host are shared among its clients by the bytes that each has received.
+- A server that has closed its listener is taken for a client if its port is among the ephemeral ones.
+- Memory that processes share counts once, unless reading it takes the agent over 2 s.
+- [Benchmarks](figures-of-0.5.0.md#the-manuals-figures) has what the moves saved, and compares the advice with published placements.

@@ -128,7 +128,7 @@ and the error of the clocks. A gap of 1 s or more excuses resets on that link al
 | Larkspur requests verified; failed; wrong | 17.0 million; 0.6 million; 0 |
 | From a crash to its error, over 494 partners: median, worst | 0.15 s, 1.41 s |
 | The clocks' error, at most | 80 ms |
-| [Rules](../docs/reliability.md) broken | None |
+| [Rules](../docs/guarantees.md) broken | None |
 
 A request fails when it needs a service that is down or cut off. Larkspur's connections are judged on their bytes alone.
 
@@ -149,3 +149,35 @@ connections and 5 requests a second a host, with a stream program in each VM.
 | From a crash to its error: median, worst | 0.12 s, 1.54 s | 0.15 s, 1.48 s |
 | Bulk bytes due on rings; carried there | 9.3 GB; 99.4% | 9.3 GB; 99.2% |
 | Rules broken, leaks and hung agents included | None | None |
+
+## Reference: the lab
+
+These are the present rules in full. The manual has the common cases.
+
+### Migration
+
+The source's agent seals the VM's shared memory, so that nothing more is written to it. The lab freezes the VM, replaces
+that memory by a copy with ptrace, and moves the VM's link to the target's bridge. Then it tells the target's agent and
+resumes the VM. `migrate --json` gives the time of each step, with the whole pause as `pause_ms` and the agents' part as `nearwire_ms`.
+
+With `--criu`, CRIU dumps the VM's programs and restores them, with new sockets. Give them no pipe or terminal, which CRIU cannot dump. Their parent sees them killed.
+A VM whose programs cannot be restored crashes. `lab chaos --criu` runs in PID and mount namespaces of its own, so other `lab` commands cannot enter its VMs.
+
+A migration finishes even if its command or an agent is killed, but fails if the source has no agent for 10 s. If it fails before the link moves, the VM runs on where
+it was. The VM dies if the source crashes before the end, or the target after the link has moved.
+
+### Several machines
+
+Labs of one shape can join into one network and fleet. Run this on each machine, with the same [key](../docs/fleet.md#joining-hosts)
+and its own position in the list:
+
+    nearwire lab up --hosts 2 --vms 20 --mtu 1450 --machines 192.0.2.1,192.0.2.2 --machine 0 --key-file fleet.key
+
+VMs migrate only within their machine. Frames cross unencrypted in VXLAN, so keep `--mtu` 50 below the network's.
+
+### Limits
+
+- A lab has at most 256 hosts and 64,000 VMs, and a host 1,000 VMs.
+- VMs share the machine's kernel, files, users and process ids. No route leads out of the lab.
+- A freeze makes `epoll_wait`, and socket calls with a timeout, return `EINTR`, which can fail an ssh login.
+- A VM cannot migrate while a process that uses rings is being debugged, or may neither start a thread nor open two more descriptors.

@@ -4,7 +4,7 @@ A model that wrote none of the code listed 43 places where the documents of rele
 It also listed seven promises or caveats that had been dropped (N84 to N90). Each has one of three ends here.
 
 - **Fixed.** The product now keeps the promise.
-- **Known fault.** The promise stands in [Reliability](../docs/reliability.md), and the breach is listed there.
+- **Known fault.** The promise stands in [Reliability](../docs/guarantees.md), and the breach is listed there.
 - **Stated.** It is a condition of use or a limit that breaks no promise, and the manual says so.
 
 | Item | Subject | End |

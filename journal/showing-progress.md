@@ -1,5 +1,7 @@
 # Showing a writer that its reader is reading
 
+**This design has been replaced** by [the recall](recall.md).
+
 This replaces the fix in [a slow reader trips `TCP_USER_TIMEOUT`](bugs/slow_reader_trips_user_timeout.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Sizing the hearth, and what made a bad round
 
+**This design has been replaced** by [one rule for placement](one-rule-for-placement.md).
+
 This supersedes the planner's constants in [home cores](home-cores.md), and its rule that a full host has no homes. The *hearth* is the set of cores
 that are homes.
 

@@ -55,3 +55,37 @@ the connection by itself. That rule is by argument: it is meant for a migration 
 ## What is left
 
 A slot that is left to a child stays taken until the channel ends, if that child never reads it.
+
+## Reference: a connection's life and states
+
+These are the present rules in full. The manual has the common cases.
+
+### A connection's life
+
+1. It starts on TCP. At the handshake a cgroup program enters each end under the connection's first sequence numbers, and binds the acceptor to the dialler.
+   Each guest then reads its ticket, which has the *name* of the other end's process. When two processes have named each other to the agent, it applies tenant, policy and budget, and grants them a channel.
+2. The acceptor claims a free slot there by compare-and-swap, and the dialler joins it. `tests/model/claim.pml` is the model. A process whose connections are too short to repay a claim dials without tickets.
+   The agent reads claimed slots from the channel, and borrows a socket for one only if its ticket has the two processes' names.
+   A socket that [cannot claim](proving-a-pair.md#reference-connections-without-a-ticket) is offered after six calls or more. The agent then proves the pair by the same numbers, and gives it a slot in a channel of another kind.
+3. Each reader opens its ring with the number of bytes that it has taken from TCP. The writer uses the ring only if it
+   has sent exactly that many. So ring bytes always come before the kernel's queue. A BPF socket map can make those counts false.
+   So an end whose count has moved confirms it with the kernel, and asks whether the socket is in a map, before the ring opens again.
+   A packet rewriter can make them false too. So the writer waits until its TCP bytes are acknowledged and the two ends' last bytes agree, and the reader takes the first ring byte only if its kernel then has none.
+   Bytes that reach its kernel later in that run, and that the writer has not announced, reset the connection.
+4. Before a VM migrates, the agent seals its channels. A write takes effect by one compare-and-swap on the word that
+   holds the seal, so it is wholly before the seal or is made again over TCP. Unread bytes are recalled, so they travel in the kernel's sockets.
+5. When the two VMs meet again, the connection takes a new slot at its next use.
+
+Each side treats the channel as hostile. It reads an index once and checks it, and nonsense resets that one connection.
+
+### A socket's states
+
+A socket's state chooses the path of its calls. The *direct* path makes the program's own system call, the *short* path
+copies one message to or from a ring, and the *slow* path does everything else. `src/guest/socket/state.cpp` lists the transitions.
+
+| State | Path | Meaning |
+|---|---|---|
+| Fresh, Offered | direct | It is on TCP, and may claim a slot or has been offered |
+| Pinned, Listening | direct | It is on TCP for good, or is a listener |
+| Ring | short | It has a slot |
+| Draining | slow | Its rings are sealed, and it waits for their recalls |

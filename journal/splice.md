@@ -1,5 +1,7 @@
 # splice: bulk is read from TCP
 
+**This design has been replaced** by [a spliced socket that stays on TCP](splice-goes-to-tcp.md).
+
 ## The problem
 
 No interface may be slower than TCP, and `splice` ran at 0.5 to 0.7 times TCP's speed at 4 MiB. HAProxy is its main user.

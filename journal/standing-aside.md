@@ -50,3 +50,11 @@ at their arguments counts as forbidding them, and the loader then does as before
 ## What it costs
 
 One more system call for each call with a path, in a Go or static program under its own filter. One `gettid` for each new thread.
+
+## Reference: a program's own filter
+
+These are the present rules in full. The manual has the common cases.
+
+Before the filter goes in, Nearwire moves the process to TCP and stops handling its calls. Calls that other threads are asleep in go on
+unharmed. If the filter is for all threads, a `splice`, `recvmmsg`, `sendmmsg` or read with `SO_RCVLOWAT` may return short, and a socket's
+timeout begins again. Under any filter, a half-done transfer that then meets a reset may give the error in place of its count.

@@ -1,5 +1,7 @@
 # The switch protocol
 
+**Partly replaced.** Unread ring bytes now go back to TCP by [the recall](recall.md).
+
 ## The problem
 
 One direction of a connection has two carriers, the kernel's TCP socket and a ring in shared memory. It must be

@@ -1,5 +1,7 @@
 # Keeping the agent under 2% of a core
 
+**Partly replaced.** Most connections now use [tickets and claims](birth.md), and make no offer.
+
 ## The problem
 
 The agent took a third of a core beside forking servers, a fifth or more on a host with no local peers, and never settled with 500 processes and

@@ -1,5 +1,7 @@
 # The directory at 1,000 hosts
 
+**Partly replaced.** A fleet of over 256 hosts now [keeps only a part of the directory](keepers.md) on each.
+
 ## The problem
 
 Every host keeps a record of every address, which is 110,000 at the target. Release 0.4.0 walked all of them under the lock that probing needs: for each host that a new worker met, every 50 ms of a doubt,

@@ -108,3 +108,23 @@ None of those plays had a false reset. Why they are late was not traced.
   160 simulated plays with the soak's own times, both kills and 110 VMs a host kept the connection too, at a5e49123 and at ae7360b8.
 - In a later such soak, two VMs crashed while their agent was paused, and three errors came 3 to 5 s after it went on. The budgets are not the cause: with one other host, a tick sends far fewer than the 30 packets that they allow.
   That agent logged the deaths only after 0.95 s, behind some 30 departures. The rest is unexplained. With the same faults, 100 idle VMs and 77 migrations at once, the slowest errors took 0.6 to 0.8 s at a5e49123, and 0.6 to 1.1 s at ae7360b8.
+
+## The simulated schedules
+
+The manual had these results until the fleet's figures were measured again.
+
+[Scale](figures-of-0.5.0.md#the-manuals-figures) has the costs and times of a large fleet. When a host's cores are overloaded, errors can take over 2 s.
+
+`build/tests/bin/fleet_schedules [--lives] HOSTS COUNT` plays the protocol against up to five random faults at once, on a simulated network. With `FLEET_FOLLOWS=1` more than eight hosts count as a large fleet.
+Its referee excuses partitions and most of the second faults above, but not a paused partner or a third host's queue. **A few schedules still break a promise.**
+
+| Hosts | Schedules | With a false reset | With a late error | With no error by the schedule's end |
+|---|---|---|---|---|
+| 2,000, with no loss | 1 | 0 | 0 | 0 |
+| 1,000, before the last changes | 3 | 0 | 0 | 0 |
+| 64 | 500 | 0 | 0 | 0 |
+| 8 | 10,000 | 0 | 4 | 0 |
+| 3 | 100,000 | 0 | 18 | 0 |
+| 3, with `--lives` | 40,000 | 2 | 80 | 3 |
+
+A schedule of 5,000 hosts does not finish. [The journal](the-fleet-at-scale.md) has the runs.

@@ -1,5 +1,7 @@
 # A writer that guards its own bytes
 
+**This design has been replaced** by [the recall](recall.md).
+
 This replaces the child's view of the channel in [changing hands](changing-hands.md).
 
 ## The problem

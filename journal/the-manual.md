@@ -37,3 +37,17 @@ its stumbles.
 
 The pages other than Performance and Scale went from 11,400 words to 8,100. `wc -w` counts each `|` of a table as a word, here and in the
 figures above.
+
+## The second cut
+
+By release 0.5.0 and the work after it, the manual had grown to 35,600 words in 31 pages. Faults were listed on seven of them, and all but one of the commits behind its figures were missing from the history.
+Most of the growth was rules for rare cases, each true and each needed by few readers.
+
+| Way to get shorter | Outcome |
+|---|---|
+| One page for each task, with its reference folded in | Taken. Containers, migration, QEMU and the advice each had a walk-through and a reference |
+| Moving the rules for rare cases to the journal | Taken. Each is in the entry of its subject, word for word, under a heading that starts with "Reference". The price is that the package, which has only `docs`, lacks them |
+| Keeping only figures of commits in the history | Taken. That leaves few, and most are single rounds. The rest are with [the figures of 0.5.0](figures-of-0.5.0.md#the-manuals-figures) |
+| Listing faults only on the generated page | Taken. The README still names the ways to lose bytes, and [the faults without a script](faults-without-a-script.md) have an entry |
+
+It now has 15 pages beside the README and the generated one, and about 13,500 words. No newcomer has tried it yet, and it has no picture of gain against load, which needs a fresh run.

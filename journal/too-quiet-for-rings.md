@@ -1,5 +1,7 @@
 # Connections that are too quiet for rings
 
+**This design has been replaced** by [tickets and claims](birth.md).
+
 This adds to [learning when rings pay](when-rings-pay.md). [A wait costs what is ready](a-wait-costs-what-is-ready.md) describes the machine and its noise.
 
 ## The problem

@@ -39,3 +39,45 @@ They found that two of the HAProxies cost 25 to 40% more on rings, while Redis s
 
 `status` kept a decaying rate of each VM's ring writes, which was the last part of its forecast. That is gone, and with it one count in every write to a ring.
 `assess` still sets short connections aside by two thresholds. That only lowers its share, which would otherwise promise rings to connections of one page.
+
+## Reference: a trial's result
+
+These are the present rules in full. The manual has the common cases.
+
+`nearwire trial` has a live host use rings and TCP by turns, and says what each service gains. It takes ten minutes, and drops no connection. Run it as root, under the host's usual load.
+
+```
+$ nearwire trial
+SERVICE  CORES  LIBRARY  ON RINGS   CPU TIME  REPLY P50  REPLY P99  VERDICT
+vm1       0.15     2.4%    100.0%   -36% +-5  -26% +-22  -24% +-33  keep
+vm10      0.13     4.1%     98.7%  +25% +-18  -13% +-21  +11% +-45  costs more
+...
+(host)    3.78     3.5%     79.8%    -2% +-7          -          -  no gain shown
+```
+
+Each change compares Nearwire with plain TCP, and is followed by half the width of its 95% interval. More `--minutes` narrow that.
+
+| Column | Meaning |
+|---|---|
+| CORES | What the service would use without Nearwire: its CPU time on TCP, less LIBRARY |
+| LIBRARY | The share of its CPU time on TCP that was spent in the library's own code |
+| ON RINGS | The share of its bytes that rings carried in their turns |
+| CPU TIME | The change in its CPU time for the same traffic, which is counted in the bytes that it writes. The host's includes the agent |
+| REPLY P50, P99 | The change in the time from a request's first byte to its reply's. It is taken at the client if that is on this host under Nearwire, and otherwise at the server |
+
+| Verdict | When |
+|---|---|
+| keep | It surely takes less CPU time |
+| costs more | It surely takes more |
+| longer tail | The p99 is surely over 20% longer. The host gets this verdict if any service does |
+| no gain shown | The change is within its uncertainty |
+
+Decide by the host's row. On TCP a sender also does its receiver's work in the kernel, so one service's saving can be another's cost.
+
+- Turns on TCP keep the whole host there, as `agent drain` does. If the trial is killed, the host returns to rings within 5 s. A host that needs rings to keep up will fall behind in those turns.
+- The first third of each turn is for settling. Raise `--turn` above its 30 s if ON RINGS is lower than SHARE in `status`.
+- The trial does not count the system calls that the library adds on TCP, which matter to services that keep reconnecting or forking. Nor does it count the kernel's time outside processes. [The journal](trial.md) compares it with a run without Nearwire.
+- Reply times mean little on a connection that has many requests in flight, as with HTTP/2. VMs under QEMU are left out.
+
+`nearwire status` shows the last result until the machine restarts, and the metrics have it as `nearwire_trial_*`.
+`--json` prints `host` and `services`. Their `cpu`, `reply_p50` and `reply_p99` each have `change` and `uncertainty` as shares, and `without` in cores or seconds. A figure is `null` if there was too little traffic.

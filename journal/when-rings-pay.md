@@ -1,5 +1,7 @@
 # Learning when rings pay
 
+**This design has been replaced** by [tickets and claims](birth.md).
+
 This supersedes "Moving up" in [moving up and spilling](moving-up-and-spilling.md).
 
 ## The problem

@@ -3,7 +3,7 @@
 **Found by.** A model, as an independent tester before release.
 
 **How it showed.** A peer was killed on unread ring bytes. The socket's only holder read the reset, and kept the socket open. After `vm depart`, `criu dump` failed with "Some file locks are hold".
-[The manual](../../docs/migration-reference.md) asks for `--file-locks` only if several processes hold one connection.
+[The manual](../../docs/migration.md) asks for `--file-locks` only if several processes hold one connection.
 
 **Cause.** The guest made that reset by disconnecting the socket, which loses its address. So it stored the address in lasting marks, which are file locks.
 

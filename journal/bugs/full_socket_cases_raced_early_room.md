@@ -4,7 +4,7 @@
 
 **How it showed.** `Epoll.EdgeForRoomToWrite`, `Masks.AfterOwnShutWrWithFullBuffer` and `Writing.FullSocketPushesBackUntilThePeerReads` fill a socket, and then demand that it is not writable. After a stall it was.
 
-**Cause.** The tests were wrong. Late acknowledgements leave some room after the last refusal, and `fill` waits 50 ms for them. On rings, a socket with 64 KiB of room [counts as writable](../../docs/architecture.md#flow-control) 200 ms after a refusal, by design.
+**Cause.** The tests were wrong. Late acknowledgements leave some room after the last refusal, and `fill` waits 50 ms for them. On rings, a socket with 64 KiB of room [counts as writable](../../docs/architecture.md#waiting-and-flow-control) 200 ms after a refusal, by design.
 
 **Fix.** Those three go on writing until a round after the wait takes nothing. What they assert is the same.
 

@@ -1,6 +1,6 @@
 # A holder can use a hand-back's repair mode
 
-**Found by.** A model, by reading. [The trust model](../../docs/configuration.md#trust-model) admits it.
+**Found by.** A model, by reading. [The trust model](../../docs/tenants.md#trust-model) admits it.
 
 **How it shows.** While the agent rebuilds a socket, another holder's `TCP_REPAIR_QUEUE` succeeds. At any other time it gives `EPERM`.
 

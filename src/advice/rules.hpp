@@ -1,4 +1,4 @@
-// What the operator demands of a placement: the file that `--rules` names. docs/advice.md has its form.
+// What the operator demands of a placement: the file that `--rules` names. docs/traffic.md has its form.
 #pragma once
 
 #include <optional>

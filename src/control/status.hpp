@@ -12,7 +12,7 @@ namespace nearwire::control {
 enum class Freshness { kRecent, kNow };
 
 // What `nearwire status --json` prints: {"totals": {...}, "tcp_reasons": {CODE: BYTES}, "vms": {NAME:
-// {totals}}, "hosts": [each status]}. docs/configuration.md explains the totals. A VM's are summed over every
+// {totals}}, "hosts": [each status]}. docs/operations.md explains the totals. A VM's are summed over every
 // host that it has been on. A host whose agent does not answer is {"host", "error"}; if none answers, this
 // throws.
 nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders,

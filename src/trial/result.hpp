@@ -1,4 +1,4 @@
-// What a trial's turns show. docs/trial.md describes the result's fields.
+// What a trial's turns show. journal/trial.md describes the result's fields.
 #pragma once
 
 #include <map>

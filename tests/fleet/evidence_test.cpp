@@ -297,8 +297,8 @@ TEST_F(Evidence, ALongerPatienceKeepsConnectionsThroughALongerPartition) {
   }
 }
 
-// docs/fleet.md has the sum, for a loss at which no test could wait for a false verdict. At 60% they can be
-// counted. The other host has no agent, so the echoes are all there is.
+// journal/asking-before-a-reset.md has the sum, for a loss at which no test could wait for a false verdict.
+// At 60% they can be counted. The other host has no agent, so the echoes are all there is.
 TEST_F(Evidence, FalseVerdictsAreNoCommonerThanTheSumSays) {
   constexpr double kLoss = 0.6;
   constexpr Time kSpan = 10h;

@@ -1,6 +1,6 @@
 // Why some errors must be late. Each test plays one fleet twice: the peer dies in one run, and lives in the
 // other. Until the error is due, the same things reach the partner's host in both. So an agent that gave the
-// error in time would also reset the living peer's connection. docs/fleet.md has a row for each test.
+// error in time would also reset the living peer's connection. journal/lookalikes.md has their rows.
 #include <gtest/gtest.h>
 
 #include "seed.hpp"

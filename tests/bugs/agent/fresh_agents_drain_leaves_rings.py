@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """docs/operations.md: "`agent drain`: the whole host ... Once the command returns, nothing more is written to those rings."
-docs/agent.md: "SIGINT ... send all connections to TCP at once", and "A restarted agent starts afresh if its state folder
+docs/operations.md: "SIGINT ... send all connections to TCP at once", and "A restarted agent starts afresh if its state folder
 has been emptied". Recovery surveys only the VMs on record (src/agent/local/recovery.cpp, act(Recover)), so the channels of
 forgotten VMs are neither adopted nor sealed. After SIGTERM they end with restart_seconds, and after a kill never.
 

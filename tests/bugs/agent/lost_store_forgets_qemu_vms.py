@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks the agent's commands, settings and records, which need no ring.
-"""docs/agent.md: if the live state is lost, "a restarted agent reads state.json in its state folder".
+"""docs/operations.md: if the live state is lost, "a restarted agent reads state.json in its state folder".
 
 `control` keeps the live state.
 """

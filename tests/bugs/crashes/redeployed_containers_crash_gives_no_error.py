@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
-"""`db` ends on one host, and is started on another with the same address. docs/runtimes.md: a container with the
+"""`db` ends on one host, and is started on another with the same address. journal/containers.md: a container with the
 default tenant "gets an error when its peer on another host of the fleet dies, 1.2 s later". Each host gives its
 containers a tenant of its own, as here.
 

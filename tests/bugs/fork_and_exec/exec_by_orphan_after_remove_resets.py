@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""docs/migration-reference.md: after `remove NAME`, "Connections to it are not reset". D13, D14. Stragglers are only the
+"""docs/migration.md: after `remove NAME`, "Connections to it are not reset". D13, D14. Stragglers are only the
 known guests and their present children (src/agent/local/local.cpp, AwaitStragglers), not the namespace's processes.
 
 `leave`: with no fork, after `agent leave` and a reload, since a new worker does not survey a released VM.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 """A server with SO_ZEROCOPY has unread ring bytes. A hook of its lab's cgroup puts new connections
-in a socket map, which on a kernel that refuses BPF iterators resets the connection at a hand-back (docs/compatibility.md).
+in a socket map, which on a kernel that refuses BPF iterators resets the connection at a hand-back (docs/guarantees.md).
 Its next blocking read must give ECONNRESET, and never returns.
 
 `control` leaves the option out.

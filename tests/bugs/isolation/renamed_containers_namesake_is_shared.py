@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks a VM's tenant, and not its traffic.
-"""docs/runtimes.md promises that a tenant from `vm add` outlasts restarts, and that a new container with that one's name
+"""docs/tenants.md promises that a tenant from `vm add` outlasts restarts, and that a new container with that one's name
 gets a tenant of its own. `podman rename` makes a container's name differ from its VM's.
 
 `control` checks the same promises with no renaming.

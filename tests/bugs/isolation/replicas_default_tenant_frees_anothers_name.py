@@ -2,7 +2,7 @@
 # Status: fixed
 # Ringless: It checks who may use the agent, and how it files their VMs, which needs no ring.
 """Two containers ask for the name web, and are web and web-2. The operator gives web the tenant red, and says that web-2
-belongs in the default one. Then web is replaced. docs/runtimes.md: the replacement gets a tenant of its own.
+belongs in the default one. Then web is replaced. docs/tenants.md: the replacement gets a tenant of its own.
 
 `control` says nothing of web-2.
 web-2 is older than the order, so it must also stay in the default tenant when it restarts.

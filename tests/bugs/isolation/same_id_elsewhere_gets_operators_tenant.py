@@ -2,7 +2,7 @@
 # Status: fixed
 # Ringless: It checks a VM's tenant, and not its traffic.
 """The operator isolates alice's container `web` in the tenant red. While it runs, bob starts a `web` of his own, which
-lands in red. docs/runtimes.md promises a new container with that name "a tenant of its own".
+lands in red. docs/tenants.md promises a new container with that name "a tenant of its own".
 
 `control` gives bob's container another id.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Needs: debian-kernel
-"""docs/reliability.md: "A migration, a pause, a spent budget or an absent agent costs no connection". A container is
+"""docs/guarantees.md: "A migration, a pause, a spent budget or an absent agent costs no connection". A container is
 checkpointed while the agent is stopped, and the next agent starts before the restore.
 
 `control` starts the agent again before the checkpoint. `plain` uses runc.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""docs/migration-reference.md restores a VM "in a namespace with the same address", which is connected only
+"""docs/migration.md restores a VM "in a namespace with the same address", which is connected only
 afterwards. Discovery registers that namespace at once as a new run, which takes the address from the departed VM.
 Here the restore never comes, and the source is told of the crash as docs/migration.md says (B3, B4).
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
-"""docs/migration-reference.md: `remove NAME`: "Connections to it are not reset". M2, D14. It is
+"""docs/migration.md: `remove NAME`: "Connections to it are not reset". M2, D14. It is
 exec_after_remove_of_idle_vm_resets_connection.py after a whole migration. A VM that arrives is admitted as clean
 (admission.cpp, is_clean), so Site::idle_guests is empty, it has no stragglers, and its parting door closes at once.
 

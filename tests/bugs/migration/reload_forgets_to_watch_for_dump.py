@@ -2,7 +2,7 @@
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
 # Needs: debian-kernel
-"""docs/migration-reference.md: after a `depart` without `--images` the agent notices CRIU at work, and may miss only "a
+"""journal/a-vms-life.md: after a `depart` without `--images` the agent notices CRIU at work, and may miss only "a
 short dump while dozens of VMs have departed".
 
 `control` leaves the reload out. $BOX_CRIU names another CRIU.

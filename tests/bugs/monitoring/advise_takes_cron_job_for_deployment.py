@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a command reports, which needs no ring.
-"""docs/advice.md: "A pod stays where it is unless it belongs to a Deployment or a StatefulSet". A CronJob's pod has the
+"""docs/traffic.md: "A pod stays where it is unless it belongs to a Deployment or a StatefulSet". A CronJob's pod has the
 minute of its start in its name, which passes for a Deployment's hash unless it has a 0, 1 or 3.
 
 `control` takes a minute that has one.

@@ -2,7 +2,7 @@
 # Status: fixed
 # Needs: release-0.4.0
 """The changelog's way back is a drain and a reload, so this release's supervisor stays. It passes SIGINT on as it is,
-and a worker of 0.4.0 keeps that signal blocked. docs/agent.md: "SIGINT and systemctl stop nearwire send all
+and a worker of 0.4.0 keeps that signal blocked. docs/operations.md: "SIGINT and systemctl stop nearwire send all
 connections to TCP at once". Each release by itself stops.
 
 `control` begins with 0.4.0.

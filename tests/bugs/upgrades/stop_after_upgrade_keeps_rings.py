@@ -2,7 +2,7 @@
 # Status: fixed
 # Needs: release-0.4.0
 """The package upgrades by a reload, so the supervisor of 0.4.0 stays. It passes SIGINT on as SIGTERM, which the new
-worker must not take for a restart. docs/agent.md: "SIGINT and systemctl stop nearwire send all connections to TCP at
+worker must not take for a restart. docs/operations.md: "SIGINT and systemctl stop nearwire send all connections to TCP at
 once".
 
 `control` begins with this release.

@@ -3,7 +3,7 @@
 # Ringless: It checks a VM's tenant, and not its traffic.
 # Needs: release-0.4.0
 """Under 0.4.0, the operator gives the container db the tenant red. The host is upgraded,
-and db is then restarted. docs/runtimes.md: the tenant outlasts that.
+and db is then restarted. docs/tenants.md: the tenant outlasts that.
 
 `control` repeats the `vm add` after the upgrade.
 """

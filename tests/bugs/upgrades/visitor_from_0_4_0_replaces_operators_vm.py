@@ -4,7 +4,7 @@
 # Needs: release-0.4.0
 """Under 0.4.0, the operator adds the VM op, and the container visitor starts in its namespace. The host is upgraded.
 The operator runs `agent leave`, and undoes it with `--undo` and `vm add`, as docs/operations.md says.
-docs/runtimes.md: the container is part of the operator's VM, so op must be the only VM.
+journal/containers.md: the container is part of the operator's VM, so op must be the only VM.
 
 `control` starts visitor after the upgrade.
 """

@@ -1,0 +1,12 @@
+# Faults that have no script
+
+[Known faults](../docs/known-faults.md) lists those that have one. These were read from the code, or seen too seldom to reproduce.
+
+- If `/run` stays full through several hundred changes to other hosts' VMs, the agent stops storing them. A new worker then gives no error for such a VM whose host has just crashed.
+- A VM that CRIU moves without a rest [hears late of a crash](chaos-by-criu.md). A restored connection can also stand still for 6 s or more, until its kernel sends again.
+- While something holds the kernel's lock on links, some errors for a crash come late.
+- A spawned child can hang if its parent holds a robust mutex, and dies with the child in a new PID namespace or executes a program just then.
+- A connection on TCP can stand still for some seconds with unsent bytes in its kernel. The likely cause is the kernel's BBR congestion control.
+- On saturated cores, a killed agent or a crashed target can keep a migrating VM frozen for up to 10 s, and a crash's error can take over 2 s.
+- If the agent is stopped while it has borrowed a socket, epoll can still report that socket after its last close. A program outside Nearwire that has taken such a socket loses those registrations at its owner's close.
+- An idle program keeps an ended channel mapped until its next socket call, if it sleeps outside `poll`, epoll and `accept` or shares an epoll set between threads and processes. So does one with threads that sleeps in `accept` after it has been near its descriptor limit.
