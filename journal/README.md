@@ -23,27 +23,6 @@ programs through live migrations. Later versions are timed against it.
 
 ## Getting into programs
 
-| Area | Entries |
-|---|---|
-| No wrong byte | [The backstop](backstop.md), [socket maps](socket-maps.md), [added and dropped bytes](added-and-dropped-bytes.md), [unannounced bytes](unannounced-bytes.md), [surviving a restore](surviving-a-restore.md), [showing a reader's progress](showing-progress.md), [containerd and CRI-O](containerd-and-cri-o.md), [what the fixes cost](cost-of-the-lost-byte-fixes.md) and [where](looking-for-the-cost-at-peak.md) |
-| Tenants and containers | [Declared tenants](declared-tenants.md), [tests that saw the machine's tenants](tests-that-saw-the-machines-tenants.md), [the runtimes outlast a removal](runtimes-outlast-a-removal.md) |
-| The agent | [A broker and a local part](broker-and-local.md), [one store](one-store.md), [one pool for stalling calls](one-pool-for-stalling-calls.md), [a restart that keeps rings](restart-signal.md), [room to grow](room-to-grow.md), [true reasons](true-reasons.md), [the agent and the tail](the-agent-and-the-tail.md), [rings obey the network](rings-obey-the-network.md) |
-| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [their independent test](testing-the-claims.md), [short connections](short-connections.md) |
-| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [short connections](short-connections.md) |
-| Dense hosts | [A wait costs what is ready](a-wait-costs-what-is-ready.md), [too quiet for rings](too-quiet-for-rings.md), [a budget that follows the host](a-budget-that-follows-the-host.md), [pairing in rounds](pairing-in-rounds.md), [trying them](trying-the-dense-host.md), [cold turns](cold-turns.md), [one home for a crowd](a-shared-hearth.md), [pairing there](pairing-on-a-dense-host.md), [its soak](soaking-a-dense-host.md), [rings from birth](birth.md), [desks and families](desks.md) |
-| Changing hands | [The recall](recall.md), [its model](recall-model.md), [the agent's part](the-agents-recall.md), [its tests](recall-tests.md), [its tests of holders](recall-tests-of-hands.md), [its tests of sockets](recall-tests-of-sockets.md), [an independent check](an-independent-check-of-the-recall.md), [Counting references](counting-references.md), [rings beside an idle child](beside-an-idle-child.md), [their resets](resets-beside-an-idle-child.md), [the pages of a fork](pages-of-a-fork.md) |
-| Migration | [Moving by CRIU](moving-by-criu.md), [resets through a dump](resets-through-a-dump.md), [rousing a sleeper unnoticed](rousing-unnoticed.md), [VMs with kernels of their own](real-vms.md), [chaos by CRIU](chaos-by-criu.md), [libvirt's domains](libvirt.md) |
-| The fleet | [Whose connections to check](whose-connections-to-check.md), [the directory](the-directory.md), [membership](membership.md), [pauses and partial cuts](pauses-and-partial-cuts.md), [overhearing handshakes](overhearing-handshakes.md), [real agents and real links](the-fleet-at-scale.md), [overload](overload-of-the-fleet.md), [patience](patience.md), [the witness](the-witness.md), [keepers](keepers.md), [its test by a stranger](testing-the-keepers.md) |
-| Speed | [Cheap when cold](cheap-when-cold.md), [What the recall costs](cost-of-the-recall.md), [large files](large-files.md), [forks and many threads](costs-of-forks-and-threads.md), [Measuring what users run](measuring-what-users-run.md), [a short wait for the reader](waiting-for-the-reader.md), [homes for threaded processes](homes-for-threaded-processes.md), [threads that poll beside a pipe](pollers-beside-a-pipe.md), [the cost of a blocking thread](cost-of-a-blocking-thread.md), [Go on one thread](go-on-one-thread.md), [Go that fans out](go-that-fans-out.md), [the figures after these](figures-after-homes-and-solos.md), [one look for all Go programs](one-look-for-the-host.md), [threads born at home](threads-born-at-home.md), [the figures after those](figures-after-vigils.md), [streams on one core](streams-on-one-core.md), [what short connections still cost](what-short-connections-still-cost.md), [the figures before 0.5.0](figures-before-0.5.0.md), [trials of placement](placement-trials.md), [one rule for placement](one-rule-for-placement.md), [each goal's profile and bound](goals-and-bounds.md), [a cold start and sockmap by default](honest-defaults.md) |
-| Placement | [One rule](one-rule-for-placement.md), [the square-root rule](the-square-root-rule.md), [a watchdog for Go](a-watchdog-for-go.md) |
-| The operator's tools | [Capture by a tap in the guest](capture.md), [a measured trial](trial.md) |
-| The fleet's view | [Who talks to whom](sampling-traffic.md), [the forecast](forecast.md), [which moves pay](advice.md), [patches that do no harm](kubernetes-patches.md), [labels on namespaces](namespace-labels.md) |
-| Checking | [Tests that can fail](tests-that-can-fail.md), [CI's time](ci-time.md), [tests that failed by chance](tests-that-failed-by-chance.md), [one rig](one-rig.md), [the tests that changed](changed-tests-0.5.0.md) and [those for the claims](tests-changed-for-the-claims.md), and attempts to break [the maps and the backstop](breaking-maps-and-backstop.md), [the other fixes](breaking-the-fixes-for-readers-and-restores.md) and [the new agent](breaking-the-new-agent.md) |
-| Results like the kernel's | [Ends of file on the ready list](ends-on-the-ready-list.md), [a blocking `accept` at the limit](accept-at-the-limit.md) |
-| Chance in tests | [The guest's](late-pairing-in-tests.md), [the agent's](agent-tests-that-failed-by-chance.md), [the emulated](emulated-tests-that-failed-by-chance.md), [the heavy](heavy-tests-margins.md), [the short chaos run](chance-in-the-short-chaos-run.md) |
-| Landing it | [The tests that refused it](tests-that-refused-0.5.0.md), [what it promises beyond 0.4.0](promises-beyond-0.4.0.md), [a record of clients' calls](record-before-the-fixes.md), [a second](changed-tests-0.5.0-second-check.md), [a third](changed-tests-0.5.0-third-check.md) and [a fourth check of changed tests](changed-tests-0.5.0-fourth-check.md), [the last check](changed-tests-0.5.0-fifth-check.md), [runs for four races](runs-for-four-fixed-races.md), [the last record](record-after-the-fixes.md), [a socket that `ss --kill` missed](second-errors-missed-socket.md), [what the bug fixes cost](cost-of-the-bug-fixes.md) |
-| The release | [The figures of 0.5.0](figures-of-0.5.0.md), [its promises](promises-of-0.5.0.md) |
-| Earlier results | [The figures of 0.3.0 and 0.4.0](figures-of-earlier-releases.md), [the soaks of 0.4.0](soaks-of-0.4.0.md) |
 - [Patching only what is shown to be safe](safe-sites.md)
 - [System calls in generated code](generated-code.md)
 - [Safe patches, or a net behind them](safe-patches-or-a-net.md)
@@ -314,6 +293,7 @@ programs through live migrations. Later versions are timed against it.
 ## Tests that changed
 
 - [The tests that changed with the recall](recall-tests.md)
+- [The tests that changed for the claims](tests-changed-for-the-claims.md)
 - [The scripts of hand-backs, passing and sandboxes after the recall](recall-tests-of-hands.md)
 - [The scripts of forks, sockets and waits after the recall](recall-tests-of-sockets.md)
 - [The tests that changed between 0.4.0 and 0.5.0](changed-tests-0.5.0.md)
