@@ -83,3 +83,23 @@ That machine allows the agent 20,000 descriptors, of which sessions take 10,500,
 Each deploy then adds a search for heirs, whose cost is quadratic: every recall makes a thread, and every dead desk's search asks after each id that has been given out since.
 
 The guess that channels were the agent's cost was wrong. With 396 of them its largest parts are the listing of sockets, the probes after each deploy's change of the network, and the reading of firewall rules.
+
+Three runs of the last build followed on an otherwise idle machine, with 4 workers at the same rate, 7 s after a cold start. Its hypervisor stole 0.2 to 1.9 cores from them.
+
+| Gain | Socket map | p99, and TCP's | p99 in the third second | On rings | Shared MiB | Agent's cores | Homes |
+|---|---|---|---|---|---|---|---|
+| 0.87 | 1.07 | 455 ms, 10 ms | 2.3 s | 97.3% | 271 | 0.64 | 0 |
+| 0.97 | 1.64 | 43 ms, 14 ms | 1.0 s | 97.3% | 242 | 0.51 | 6 |
+| 0.78 | 1.33 | 476 ms, 154 ms | 0.6 s | 97.3% | 266 | 0.74 | 0 |
+
+**So this host loses to TCP in its first seconds,** and nobody has traced that tail. No run compares desks with a channel for each pair of processes side by side, so what desks alone gain in CPU time is not known.
+
+### What is left
+
+1. Time desks against their parent commit in turns, after 20 s as well as in the first seconds, and trace the tail.
+2. Make the search for heirs linear, and give a dead worker's peers one errand for each VM.
+3. Borrow bells from their owners, so that the agent keeps none and a successor can take newcomers.
+4. Give diallers their desks as they connect. They now ask only once the load has begun.
+5. Of a sealed channel with unread bytes, a successor keeps only one process's part, so it serves only that one's heirs.
+6. A process that changes its security label by writing to `/proc` stays in its family.
+7. `wide_families` has no test, and desks have not run under the sanitizers, through CRIU or under QEMU.
