@@ -197,6 +197,7 @@ void ChannelTable::end_desk(HeldChannel& channel, int side, uint32_t desk) {
 
 void ChannelTable::count_desk(HeldChannel& channel, int side, const Party& party) {
   OfParty& own = by_party_[&party];
+  ++desks_given_;
   own.channels.insert(&channel);
   ++own.count_by_lane[channel.ends()[side].lane];
   ++own.count_by_peer[&channel.vm(1 - side)];

@@ -37,6 +37,8 @@ class ChannelTable {
   bool provide(Party& one, uint32_t lane, Party& other);
   // Whether they have such a channel, or their families have one that takes newcomers.
   [[nodiscard]] bool are_acquainted(const Party& one, const Party& other) const;
+  // How many desks it has ever given out or adopted.
+  [[nodiscard]] int64_t desks_given() const { return desks_given_; }
   // The process of that name, if the party has such a channel with it.
   [[nodiscard]] Party* partner_named(const Party& party, uint64_t name) const;
   void count_joins();
@@ -155,6 +157,7 @@ class ChannelTable {
   std::unordered_multimap<const Party*, Ended> ended_;  // by that side's party
   std::unordered_set<HeldChannel*> grown_;              // those whose pools are above their floor
   int64_t hoarded_ = 0;                                 // as of the last tick
+  int64_t desks_given_ = 0;
   uint64_t next_id_;
   uint64_t next_to_audit_ = 0;  // an id
   asio::steady_timer timer_;

@@ -1,5 +1,7 @@
 #include "agent/broker/meetings.hpp"
 
+#include <sched.h>
+
 #include "base/log.hpp"
 
 namespace nearwire::agent {
@@ -17,6 +19,53 @@ void join_family(Party& party, std::string kin) {
 
 }  // namespace
 
+double Meetings::pace_of_this_host() {
+  constexpr int kForEachCore = 125;  // about a sixteenth of its time
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  sched_getaffinity(0, sizeof cores, &cores);
+  return kForEachCore * std::max(CPU_COUNT(&cores), 2);
+}
+
+bool Meetings::has_allowance() {
+  constexpr double kAtOnce = 256;
+  const Clock::time_point now = Clock::now();
+  const std::chrono::duration<double> elapsed = now - std::exchange(counted_at_, now);
+  allowance_ = std::min(allowance_ + elapsed.count() * desks_per_second_, kAtOnce);
+  return allowance_ > 0;
+}
+
+Party* Meetings::find_named(const Party& asker, uint64_t name) const {
+  const auto known = by_name_.find(name);
+  return known != by_name_.end() ? known->second : channels_.partner_named(asker, name);
+}
+
+void Meetings::answer(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
+  if (postponed_.empty() && has_allowance()) return introduce(asker, lane, other, netns);
+  const bool was_empty = postponed_.empty();
+  postponed_.insert({asker.vm.netns_cookie, netns, asker.name});
+  if (was_empty) answer_postponed();
+}
+
+// A wish may have ended, or may name another process by now. Its guest then asks again.
+void Meetings::answer_postponed() {
+  while (!postponed_.empty() && has_allowance()) {
+    const auto next = postponed_.upper_bound({last_served_, UINT64_MAX, UINT64_MAX});
+    const Key key = postponed_.extract(next != postponed_.end() ? next : postponed_.begin()).value();
+    last_served_ = key[0];
+    const auto wish = wishes_.find(key);
+    const auto asker =
+        wish != wishes_.end() && wish->second.is_answered ? wish->second.party.lock() : nullptr;
+    if (Party* const other = asker ? find_named(*asker, wish->second.name) : nullptr)
+      introduce(*asker, wish->second.lane, *other, key[1]);
+  }
+  if (postponed_.empty()) return;
+  pace_.expires_after(std::chrono::milliseconds(10));
+  pace_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) answer_postponed();
+  });
+}
+
 void Meetings::hear(Party& party, const to_broker::AskedToMeet& asked) {
   const wire::Meet& message = asked.message;
   if (asked.own_name != 0 && std::exchange(by_name_[party.name = asked.own_name], &party) != &party) {
@@ -29,18 +78,17 @@ void Meetings::hear(Party& party, const to_broker::AskedToMeet& asked) {
   if (message.name == party.name) return introduce(party, 0, party, message.netns);
   party.asked_at = Clock::now();
   Wish* const wish = note_wish(party, message);
-  const auto known = by_name_.find(message.name);
-  Party* const other = known != by_name_.end() ? known->second : channels_.partner_named(party, message.name);
+  Party* const other = find_named(party, message.name);
   if (other != nullptr && (channels_.are_acquainted(party, *other) ||
                            wishes_.contains({other->vm.netns_cookie, party.vm.netns_cookie, other->name}))) {
     if (wish != nullptr) wish->is_answered = true;
-    introduce(party, message.lane, *other, message.netns);
+    answer(party, message.lane, *other, message.netns);
   } else if (wish == nullptr) {
     return party.tell(wire::Decline{.name = message.name});
   }
   for_each_wish(message.netns, party.vm.netns_cookie, [&](Wish& theirs, Party& asker) {
     if (theirs.name != party.name || std::exchange(theirs.is_answered, true)) return;
-    introduce(asker, theirs.lane, party, party.vm.netns_cookie);
+    answer(asker, theirs.lane, party, party.vm.netns_cookie);
   });
 }
 
@@ -86,6 +134,7 @@ void Meetings::note_helpers(Vm* vm) {
 }
 
 void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
+  const int64_t desks_before = channels_.desks_given();
   const bool is_allowed = netns == other.vm.netns_cookie && asker.vm.spec.tenant == other.vm.spec.tenant &&
                           !policy_.drained && !asker.vm.is_among(policy_.vms) &&
                           !other.vm.is_among(policy_.vms) && !has_helpers(asker.vm, other.vm);
@@ -98,6 +147,7 @@ void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t net
     bring_siblings(asker, other);
     bring_siblings(other, asker);
   }
+  allowance_ -= static_cast<double>(channels_.desks_given() - desks_before);
 }
 
 // They have named other processes of that VM, which are likely to be of the same family.

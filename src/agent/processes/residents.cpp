@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
@@ -51,6 +52,60 @@ ino_t netns_of(pid_t pid) {
   return locate(pid).value_or(Located{}).netns;
 }
 
+// One listing for all who seek heirs. It follows each new id once, whoever asks, so a thousand deaths cost no
+// more of that than one does.
+class SharedListing {
+ public:
+  // Adds the namespace's processes, and returns a count of the times that a parent may have been missed.
+  uint64_t look(ino_t netns, std::set<pid_t>& tasks, bool is_first_look) {
+    constexpr std::chrono::seconds kLongestUse{10};
+    const std::lock_guard lock(mutex_);
+    pid_t newest = newest_task();
+    if (!listing_ || Clock::now() - made_ > kLongestUse || listing_->earlier_failures != failed_looks() ||
+        newest < listing_->newest || newest - listing_->newest > std::ssize(listing_->processes)) {
+      listing_.emplace();
+      made_ = Clock::now();
+      unseen_.clear();
+      ++misses_;
+      newest = std::max(newest_task(), listing_->newest);
+      listing_->newest = std::max(listing_->newest - kBeingBorn, 0);
+    } else if (is_first_look) {
+      std::erase_if(unseen_, [this](pid_t task) { return add(task); });
+    }
+    while (listing_->newest < newest) follow(++listing_->newest);
+    for (const Located& process : listing_->processes) {
+      if (process.netns == netns) tasks.insert(process.task);
+    }
+    return misses_;
+  }
+
+ private:
+  static constexpr pid_t kBeingBorn = 32;  // a process has its id a moment before /proc shows it
+
+  bool add(pid_t task) {
+    const auto located = locate(task);
+    if (!located) return false;
+    if (const auto process = locate(Process(located->task).thread_group()))
+      listing_->processes.push_back({process->task, located->netns});
+    return true;
+  }
+
+  void follow(pid_t task) {
+    if (add(task)) return;
+    ++misses_;
+    unseen_.push_back(task);
+    if (std::ssize(unseen_) <= kBeingBorn) return;
+    add(unseen_.front());
+    unseen_.pop_front();
+  }
+
+  std::mutex mutex_;
+  std::optional<ProcessListing> listing_;
+  Clock::time_point made_;
+  std::deque<pid_t> unseen_;  // the last ids that had no process
+  uint64_t misses_ = 0;
+} shared_listing;
+
 }  // namespace
 
 void ProcessListing::update() {
@@ -74,27 +129,18 @@ Residents::Residents(ino_t netns, const ProcessListing& listing)
   }
 }
 
-// The listing is made again before it is as much work to follow the ids that have been given out since.
 Residents Residents::shared(ino_t netns) {
-  constexpr std::chrono::seconds kLongestUse{10};
-  constexpr pid_t kBeingBorn = 32;  // a process has its id a moment before /proc shows it
-  static std::mutex mutex;
-  static std::optional<ProcessListing> listing;
-  static Clock::time_point made;
-  std::unique_lock lock(mutex);
-  if (!listing || Clock::now() - made > kLongestUse || listing->earlier_failures != failed_looks() ||
-      std::abs(newest_task() - listing->newest) > std::ssize(listing->processes) / 4) {
-    listing.emplace();
-    made = Clock::now();
-  }
-  Residents residents(netns, *listing);
-  lock.unlock();
-  residents.newest_ = std::max(residents.newest_ - kBeingBorn, 0);
-  residents.update();
+  Residents residents(netns);
+  residents.shared_misses_ = shared_listing.look(netns, residents.tasks_, true);
   return residents;
 }
 
 bool Residents::update() {
+  if (shared_misses_) {
+    const size_t known = tasks_.size();
+    const uint64_t misses = shared_listing.look(netns_, tasks_, false);
+    return std::exchange(*shared_misses_, misses) != misses || tasks_.size() != known;
+  }
   const pid_t before = std::exchange(newest_, newest_task());
   if (newest_ < before) return search_machine();
   bool met = false;

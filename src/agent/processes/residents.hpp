@@ -50,6 +50,7 @@ class Residents {
   pid_t newest_ = std::numeric_limits<pid_t>::max();
   std::set<pid_t> tasks_;
   size_t tasks_asked_ = 0;
+  std::optional<uint64_t> shared_misses_;  // of the shared listing at the last look, if it uses that
 };
 
 }  // namespace nearwire::agent

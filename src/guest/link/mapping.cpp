@@ -9,6 +9,7 @@
 
 #include "guest/link/growable.hpp"
 #include "guest/link/hang_up.hpp"
+#include "guest/link/meeting.hpp"
 #include "guest/sys/deadline.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/marks.hpp"
@@ -265,6 +266,7 @@ Mapping* map_channel(const wire::Grant& grant, const int (&descriptors)[3], int 
       ring_futex_flags = mapping->joins_two_kernels ? FUTEX_PRIVATE_FLAG : 0;
       live_mappings.add(index_of(*mapping));
       set_peers_netns(*mapping, grant.peers_netns);
+      note_answer_from(grant.peers_netns);
       own_desk(*mapping).known.store(mapping->peers);
     } else {
       clear(*mapping);
@@ -290,6 +292,7 @@ void introduce(const wire::Introduction& message, std::span<const int> bells) {
     for_each_desk(mapping->peers, [&](uint32_t desk) {
       if (mapping->shared->desk(1 - mapping->side, desk).state.load() != 0) forget_peer(*mapping, desk);
     });
+    note_answer_from(peers_namespaces[index_of(*mapping)]);
     size_t next = 0;
     for_each_desk(message.peers_desks, [&](uint32_t desk) {
       if (next < bells.size()) add_peer(*mapping, desk, message.names[next], bells[next]);

@@ -13,12 +13,15 @@ struct Stranger {
   uint32_t era;
   bool is_seen;
   bool is_declined;
+  uint8_t unanswered = 0;  // of a VM: the times in a row that the process has asked for anybody there
 };
 
 // Names count up, so they spread well. Two that collide only delay each other.
 Stranger strangers[512];
 Stranger strange_vms[128];
+Stranger asked_vms[128];
 uint32_t era;
+int64_t declines_until;  // each of those is for one process, so others must be asked for too
 
 uint32_t first_lane;
 bool may_have_family;
@@ -42,6 +45,21 @@ int64_t time_to_repeat() {
   return rough_now() + wire::Meet::kRepeatMs * kMillisecond;
 }
 
+// A VM may have dozens of workers, and one answer brings them all. An agent that is slow to give it has too
+// much to do, and remembers the wish.
+bool may_ask_in(uint64_t netns) {
+  constexpr uint8_t kAtOnce = 2;
+  constexpr uint8_t kMostDoublings = 3;
+  constexpr int64_t kFirstWait = 250 * kMillisecond;
+  Stranger& vm = entry_in(asked_vms, netns);
+  const int64_t now = rough_now();
+  if (now < vm.ask_at) return now < declines_until;
+  if (now > vm.ask_at + (kFirstWait << kMostDoublings)) vm.unanswered = 0;
+  vm.unanswered = std::min(vm.unanswered + 1, kAtOnce + kMostDoublings);
+  vm.ask_at = now + (vm.unanswered < kAtOnce ? 0 : kFirstWait << (vm.unanswered - kAtOnce));
+  return true;
+}
+
 // A family's channels are mapped whole, for which a limited process may have no room.
 uint8_t own_flags() {
   if (keeps_apart || address_space_limit() != RLIM_INFINITY) return wire::Meet::kKeepsApart;
@@ -61,7 +79,9 @@ bool note_stranger(uint64_t name, uint64_t netns) {
 
 void ask_to_meet(uint64_t name, uint64_t netns, uint8_t lane, bool may_be_itself) {
   Stranger& entry = entry_for(name, lane);
-  if (rough_now() < entry.ask_at || !begin_session() || !session_has_room_for_offer()) return;
+  if (rough_now() < entry.ask_at || !begin_session() || !(may_be_itself || lane != 0 || may_ask_in(netns)) ||
+      !session_has_room_for_offer())
+    return;
   const uint8_t own_lane = address_space_limit() == RLIM_INFINITY ? lane : 0;
   if (!send_to_agent(wire::Meet{.may_be_itself = may_be_itself,
                                 .flags = own_flags(),
@@ -88,11 +108,16 @@ void forget_family() {
   if (may_have_family || keeps_apart || first_lane != 0) first_lane = may_have_family = keeps_apart = false;
 }
 
+void note_answer_from(uint64_t netns) {
+  entry_in(asked_vms, netns) = {netns, 0, era, false, false};
+}
+
 void note_met(uint64_t name) {
   entry_for(name) = {name, 0, era, true, false};
 }
 
 void note_declined(uint64_t name) {
+  declines_until = time_to_repeat();
   entry_for(name) = {name, time_to_repeat(), era, true, true};
 }
 

@@ -20,6 +20,8 @@ bool leave_family();
 // In the child of a fork.
 void forget_family();
 
+// The process has got a desk or a bell in a channel with that VM.
+void note_answer_from(uint64_t netns);
 void note_met(uint64_t name);
 // The agent makes no channel with that process for now.
 void note_declined(uint64_t name);
