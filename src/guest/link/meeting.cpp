@@ -108,6 +108,10 @@ void forget_family() {
   if (may_have_family || keeps_apart || first_lane != 0) first_lane = may_have_family = keeps_apart = false;
 }
 
+bool is_answer_slow(uint64_t netns) {
+  return rough_now() < entry_in(asked_vms, netns).ask_at && rough_now() >= declines_until;
+}
+
 void note_answer_from(uint64_t netns) {
   entry_in(asked_vms, netns) = {netns, 0, era, false, false};
 }

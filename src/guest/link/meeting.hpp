@@ -20,6 +20,8 @@ bool leave_family();
 // In the child of a fork.
 void forget_family();
 
+// Whether the process has stopped asking for anybody in that VM for a while, having had no answer.
+bool is_answer_slow(uint64_t netns);
 // The process has got a desk or a bell in a channel with that VM.
 void note_answer_from(uint64_t netns);
 void note_met(uint64_t name);

@@ -176,7 +176,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
   if (has_channel && ticket.has_dialled != 0) return Claim::kLater;
   if ((is_new_peer && note_stranger(ticket.peers_name, ticket.peers_netns)) || deserves_channel)
     ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
-  return Claim::kLater;
+  return !has_channel && is_answer_slow(ticket.peers_netns) ? Claim::kPostponed : Claim::kLater;
 }
 
 bool is_slot_hidden(const Socket& socket) {

@@ -12,6 +12,7 @@ wire::Ticket ask_for_ticket(int descriptor, wire::Question question);
 enum class Claim {
   kTaken,
   kLater,       // the other end, the channel or a turn is still to come
+  kPostponed,   // the agent is slow to give the channel
   kShared,      // a forked relative uses the socket
   kNeedsAgent,  // only an offer can bring it a slot
 };

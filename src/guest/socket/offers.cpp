@@ -226,6 +226,8 @@ void seek_slot(Socket& socket) {
   const Claim outcome = claim(socket, deserves_channel);
   offering.needs_agent = outcome == Claim::kNeedsAgent || (outcome == Claim::kLater && offering.peer == 0 &&
                                                            offering.traffic >= kPointsForNamelessPeer);
+  // Its calls are direct for the most part, until `accept_channel`.
+  if (outcome == Claim::kPostponed) offering.slow_calls = std::max(offering.slow_calls, kFirstSlowCalls);
   if (outcome == Claim::kTaken) {
     if (!may_call_unseen) socket.kernel_news.note_upkeep(ticks_now());  // the ticket has shown as much
     return note_slot(socket);
