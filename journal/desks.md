@@ -94,10 +94,32 @@ Three runs of the last build followed on an otherwise idle machine, with 4 worke
 
 **So this host loses to TCP in its first seconds,** and nobody has traced that tail. No run compares desks with a channel for each pair of processes side by side, so what desks alone gain in CPU time is not known.
 
+### An overloaded start
+
+Three changes ended the collapse. They were timed together, except that a local profile showed the first one's effect.
+
+| Change | Why |
+|---|---|
+| All searches for heirs share one listing, which follows each new process id once | Each dead desk's search had asked after every id that the other recalls' threads had used. That took 7 cores for 35 s. Afterwards the agent's threads took about one core under load, and up to 3.7 while all the VMs stopped |
+| The agent gives 125 desks a second for each core, after the first 256, to the VMs in turn | A desk costs about half a millisecond by our estimate, and 24 workers need 19,000 |
+| After two unanswered requests for a VM, a guest waits from 0.25 to 2 s. Its sockets to that VM make direct calls meanwhile | It had asked for each worker once a second, and read a ticket at each call |
+
+The pace is fixed, and does not follow the host's load, because a host at its peak is always full and must still get its rings.
+These runs were on an idle machine with no stolen time, one round each.
+
+| Work | After | Gain | Socket map | p99, and TCP's | Gain in the third second | On rings | Shared MiB | Agent's cores |
+|---|---|---|---|---|---|---|---|---|
+| 4 workers, 2,600 requests a second | 15 s | 1.29 | 1.38 | 6.2 ms, 1.9 ms | 0.81 | 99.3% | 268 | 0.26 |
+| The same | 15 s | 1.59 | 1.32 | 3.9 ms, 2.2 ms | 0.68 | 99.4% | 264 | 0.22 |
+| 24 workers, 1,600 requests a second | 25 s | 0.75 | | 152 ms, 6.8 ms | 0.64 | 93% | 273 | 0.74 |
+| 24 workers, 1,000 requests a second | 25 s | 0.62 | 1.07 | 8.3 ms, 1.3 ms | 0.59 | 83% | 219 | 0.52 |
+
+**24 workers now get their requests served, but still cost more than TCP.** In the first of those runs 43 requests failed, against 4 on TCP. The earlier runs on that machine had stolen time, so they do not show what the pace gains with 4 workers.
+
 ### What is left
 
 1. Time desks against their parent commit in turns, after 20 s as well as in the first seconds, and trace the tail.
-2. Make the search for heirs linear, and give a dead worker's peers one errand for each VM.
+2. Give a dead worker's peers one errand for each VM.
 3. Borrow bells from their owners, so that the agent keeps none and a successor can take newcomers.
 4. Give diallers their desks as they connect. They now ask only once the load has begun.
 5. Of a sealed channel with unread bytes, a successor keeps only one process's part, so it serves only that one's heirs.
