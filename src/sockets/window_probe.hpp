@@ -3,11 +3,22 @@
 // lost.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 namespace nearwire::sockets {
+
+// How many probes this process sends in one network namespace, while somebody holds the count. The kernel's
+// own count, TCPWinProbe, gains each of them after `begun` does and before `sent` does.
+struct OwnProbes {
+  static std::shared_ptr<const OwnProbes> count_in(uint64_t netns_cookie);
+
+  std::atomic<int64_t> begun = 0;
+  std::atomic<int64_t> sent = 0;
+};
 
 class WindowProbe {
  public:

@@ -95,6 +95,21 @@ TEST_F(Censuses, SoIsOneThatIsRestoredWhileAnotherCloses) {
   EXPECT_THAT(take().peers, Contains(peer.address));
 }
 
+TEST_F(Censuses, TheAgentsOwnProbesNeedNoListingAndHideNoRestoredSocket) {
+  const sockets::Connection probed(sockets::kFamilies[0]);
+  sockets::WindowProbe().ask(probed.client);
+  EXPECT_FALSE(take().is_whole);
+
+  const Endpoint peer = Endpoint::parse("192.0.2.8:80");
+  std::optional<sockets::Connection> passing(sockets::kFamilies[0]);
+  const base::Descriptor restored = dial(peer, true);
+  const base::Descriptor unconnected(socket(AF_INET, SOCK_STREAM, 0));
+  sockets::WindowProbe().ask(unconnected.get());  // which sends none
+  sockets::set_option(restored.get(), IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF);
+  passing.reset();
+  EXPECT_THAT(take().peers, Contains(peer.address));
+}
+
 // A hand-back takes the socket away for a moment, and a listener that sends cookies has none yet.
 TEST_F(Censuses, SoIsOneThatAListingMisses) {
   std::optional<sockets::Connection> absent(sockets::Family{AF_INET, "127.0.0.9"});

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -70,15 +71,19 @@ bool TrafficCounters::show_strays() {
 }
 
 // The count's place differs between kernels.
-WindowProbes::WindowProbes() : file_(base::open_file("/proc/thread-self/net/netstat", O_RDONLY)) {
+WindowProbes::WindowProbes()
+    : file_(base::open_file("/proc/thread-self/net/netstat", O_RDONLY)),
+      own_(sockets::OwnProbes::count_in(sockets::cookie_of_netns(base::current_netns().get()))) {
   const std::string netstat = read_all(file_);
   place_ = static_cast<int>(std::ranges::count(netstat.substr(0, netstat.find(" TCPWinProbe ")), ' '));
-  count_ = count(netstat, "\nTcpExt:", place_);
+  others_ = count(netstat, "\nTcpExt:", place_) - own_->begun;
 }
 
+// In this order, so that a probe of the agent's that is under way can stand in for nobody's.
 bool WindowProbes::has_more() {
-  const int64_t earlier = std::exchange(count_, count(read_all(file_), "\nTcpExt:", place_));
-  return count_ != earlier;
+  const int64_t sent = own_->sent;
+  const int64_t all = count(read_all(file_), "\nTcpExt:", place_);
+  return all - sent != std::exchange(others_, all - own_->begun);
 }
 
 }  // namespace nearwire::fleet

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/descriptor.hpp"
+#include "sockets/window_probe.hpp"
 
 namespace nearwire::fleet {
 
@@ -37,7 +38,7 @@ class TrafficCounters {
 };
 
 // Of the namespace that the constructing thread is in. A socket that CRIU restores sends one as it leaves
-// repair mode. Reading them takes over twice as long as reading the other counts.
+// repair mode. The agent's own are left out. Reading them takes over twice as long as the other counts.
 class WindowProbes {
  public:
   WindowProbes();
@@ -47,8 +48,9 @@ class WindowProbes {
 
  private:
   base::Descriptor file_;
+  std::shared_ptr<const sockets::OwnProbes> own_;
   int place_ = 0;
-  int64_t count_ = 0;
+  int64_t others_ = 0;  // at the least, at the last reading
 };
 
 }  // namespace nearwire::fleet
