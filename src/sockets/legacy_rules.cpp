@@ -88,17 +88,21 @@ void read_tables(int netns, base::Descriptor& list, IsWanted is_wanted, Visit vi
   }
 }
 
-void mix_sets(size_t& digest, Netlink& netlink) {
+// False if there are none.
+bool mix_sets(size_t& digest, Netlink& netlink) {
   alignas(nlmsghdr) std::array<char, 64> buffer{};
   nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
   request->nlmsg_type = NFNL_SUBSYS_IPSET << 8 | IPSET_CMD_LIST;
   request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
   mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg));
   mnl_attr_put_u8(request, IPSET_ATTR_PROTOCOL, IPSET_PROTOCOL_MIN);
+  bool has_any = false;
   const int error = netlink.ask(request, request->nlmsg_len, [&](const nlmsghdr& part) {
+    has_any = true;
     mix(digest, mnl_nlmsg_get_payload(&part), mnl_nlmsg_get_payload_len(&part));
   });
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list ipsets");
+  return has_any;
 }
 
 }  // namespace
@@ -108,15 +112,18 @@ bool LegacyRules::may_exist() {
                              [](const char* module) { return access(module, F_OK) == 0; });
 }
 
-size_t LegacyRules::digest() {
+size_t LegacyRules::digest(bool has_news) {
+  if (has_news) tables_without_sets_.reset();
   size_t digest = 0;
   const auto is_wanted = [](const std::string& table) { return table != "nat"; };
   const auto add = [&](std::string_view rule, size_t) { mix(digest, rule.data(), rule.size()); };
   read_tables<Ipv4>(netns_, table_lists_[0], is_wanted, add);
   read_tables<Ipv6>(netns_, table_lists_[1], is_wanted, add);
+  if (tables_without_sets_ == digest) return digest;
+  tables_without_sets_.reset();
   if (!sets_ && access(kSetsModule, F_OK) == 0)
     base::in_netns(netns_, [this] { sets_.emplace(NETLINK_NETFILTER); });
-  if (sets_) mix_sets(digest, *sets_);
+  if (!sets_ || !mix_sets(digest, *sets_)) tables_without_sets_ = digest;
   return digest;
 }
 

@@ -19,7 +19,10 @@ class LegacyRules {
 
   // It changes when a rule or a set does, and is 0 if there are none. The table `nat` is left out, since only
   // a connection's first packet meets it. This loads no module, and makes no table. It may wait for a writer.
-  size_t digest();
+  //
+  // A set does nothing until a rule names it, and no rule can name one that is not there. So once it has
+  // found no sets, it looks for them again only if the tables have changed, or `has_news` of any other rule.
+  size_t digest(bool has_news);
   // See helper_rules.hpp.
   bool has_helper_target();
 
@@ -30,6 +33,7 @@ class LegacyRules {
   int netns_;
   std::array<base::Descriptor, 2> table_lists_;  // of IPv4 and IPv6
   std::optional<Netlink> sets_;
+  std::optional<size_t> tables_without_sets_;  // their digest, if the last look found no set
 };
 
 }  // namespace nearwire::sockets

@@ -21,7 +21,7 @@ struct NetworkWatch::Comparison {
   bool has_changed() try {
     if (Clock::now() < next_reading) return true;
     const auto before = cpu_time();
-    const size_t latest = rules.digest();
+    const size_t latest = rules.digest(has_news.exchange(false));
     next_reading = Clock::now() + (cpu_time() - before) * kRestForEach;
     return std::exchange(digest, latest) != latest;
   } catch (const std::system_error& error) {
@@ -47,6 +47,7 @@ struct NetworkWatch::Comparison {
   size_t digest = 0;
   Clock::time_point next_reading;
   Clock::time_point next_search;
+  std::atomic<bool> has_news = false;  // since the last reading
   std::atomic<bool> needs_search = true;
   std::atomic<bool> is_under_way = false;
 };
@@ -92,7 +93,7 @@ void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, bool h
                            Changed if_changed, Found if_helped) {
   if (has_news) {
     tell_of(if_changed);
-    comparison->needs_search = true;
+    comparison->has_news = comparison->needs_search = true;
   }
   if ((!has_legacy && !comparison->needs_search) || comparison->is_under_way.exchange(true)) return;
   comparing_.add([=, this, loop = timer_.get_executor()] {
@@ -124,7 +125,7 @@ void NetworkWatch::look() {
     }
     if (has_legacy && !comparison->descriptors)
       comparison->descriptors.emplace(site.descriptors, sockets::LegacyRules::kDescriptors);
-    if (news.is_partial) comparison->needs_search = true;
+    if (news.is_partial) comparison->has_news = comparison->needs_search = true;
     compare(comparison, news.namespaces.contains(id), has_legacy, to_broker::NetworkChanged{vm},
             to_broker::HelpersFound{vm});
   }
