@@ -27,9 +27,8 @@ bool is_bell(int descriptor) {
   return sockets::protocol_name(descriptor) == "UNIX";
 }
 
-void note_network_change(wire::Mailbox& mailbox) {
-  mailbox.network_changed_at.store(std::chrono::steady_clock::now().time_since_epoch() /
-                                   std::chrono::nanoseconds(1));
+void note_network_change(wire::Mailbox& mailbox, std::chrono::steady_clock::time_point time) {
+  mailbox.network_changed_at.store(time.time_since_epoch() / std::chrono::nanoseconds(1));
 }
 
 void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {

@@ -1,6 +1,7 @@
 // The agent's side of a process's mailbox and bell.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "agent/channels/waking.hpp"
@@ -11,7 +12,7 @@ namespace nearwire::agent {
 
 bool is_bell(int descriptor);
 
-void note_network_change(wire::Mailbox& mailbox);
+void note_network_change(wire::Mailbox& mailbox, std::chrono::steady_clock::time_point time);
 
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
 void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);

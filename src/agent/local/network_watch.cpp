@@ -1,5 +1,6 @@
 #include "agent/local/network_watch.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 #include "agent/common/scheduling.hpp"
@@ -9,6 +10,13 @@
 #include "sockets/legacy_rules.hpp"
 
 namespace nearwire::agent {
+namespace {
+
+void note_change(Session& session, Clock::time_point time) {
+  if (time > session.network_changed) note_network_change(session.mailbox(), session.network_changed = time);
+}
+
+}  // namespace
 
 // Of one namespace's rules with what they were at the last look.
 struct NetworkWatch::Comparison {
@@ -52,9 +60,31 @@ struct NetworkWatch::Comparison {
   std::atomic<bool> is_under_way = false;
 };
 
+// Nobody has watched it so far.
+void NetworkWatch::add(const Site& site) {
+  ids_[site.id] = events_.follow(site.netns->descriptor.get());
+  changes_[site.netns->cookie] = Clock::now();
+}
+
 void NetworkWatch::remove(VmId vm) {
   ids_.erase(vm);
   stop_comparing(vm);
+  if (!sites_.contains(vm)) return;
+  const uint64_t netns = sites_.at(vm)->netns->cookie;
+  const auto has_it = [&](const auto& other) {
+    return other.first != vm && other.second->netns->cookie == netns;
+  };
+  if (std::ranges::any_of(sites_, has_it)) return;
+  changes_.erase(netns);
+  for (const auto& [id, site] : sites_) {
+    for (const auto& session : site->sessions) session->peers.erase(netns);
+  }
+}
+
+void NetworkWatch::add_peer(Session& session, uint64_t netns_cookie) const {
+  session.peers.insert(netns_cookie);
+  const auto found = changes_.find(netns_cookie);
+  note_change(session, found != changes_.end() ? found->second : Clock::now());
 }
 
 // Closing a socket of netfilter's can wait, so a comparison ends in a job.
@@ -81,11 +111,25 @@ void NetworkWatch::look_soon() {
 }
 
 // The broker has the connections probed that have slots by now. Diallers that come later ask for that.
-void NetworkWatch::tell_of(to_broker::Message change) {
+void NetworkWatch::tell_of(to_broker::HostsNetworkChanged change) {
+  const Clock::time_point now = Clock::now();
   for (const auto& [vm, site] : sites_) {
-    for (const auto& session : site->sessions) note_network_change(session->mailbox());
+    for (const auto& session : site->sessions) note_change(*session, now);
   }
-  broker_(std::move(change));
+  broker_(change);
+}
+
+void NetworkWatch::tell_of(to_broker::NetworkChanged change) {
+  if (!sites_.contains(change.vm)) return;
+  const uint64_t netns = sites_.at(change.vm)->netns->cookie;
+  const Clock::time_point now = changes_[netns] = Clock::now();
+  for (const auto& [vm, site] : sites_) {
+    for (const auto& session : site->sessions) {
+      if (vm == change.vm || session->has_unknown_peers || session->peers.contains(netns))
+        note_change(*session, now);
+    }
+  }
+  broker_(change);
 }
 
 template <typename Changed, typename Found>

@@ -4,6 +4,7 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "agent/common/scheduling.hpp"
 #include "agent/local/site.hpp"
 #include "sockets/network_events.hpp"
 
@@ -17,8 +18,10 @@ class NetworkWatch {
   NetworkWatch(asio::io_context& loop, const Sites& sites, const to_broker::Line& broker)
       : sites_(sites), broker_(broker), timer_(loop) {}
 
-  void add(const Site& site) { ids_[site.id] = events_.follow(site.netns->descriptor.get()); }
+  void add(const Site& site);
   void remove(VmId vm);
+  // From now on its mailbox also has the changes of that namespace, earlier ones included.
+  void add_peer(Session& session, uint64_t netns_cookie) const;
   // Changes from before the watch began are not told.
   void set_watching(bool is_wanted);
   [[nodiscard]] const std::shared_ptr<const base::Descriptor>& hosts_netns() const { return hosts_netns_; }
@@ -29,7 +32,8 @@ class NetworkWatch {
   void stop_comparing(VmId vm);
   void look_soon();
   void look();
-  void tell_of(to_broker::Message change);
+  void tell_of(to_broker::HostsNetworkChanged change);
+  void tell_of(to_broker::NetworkChanged change);
   template <typename Changed, typename Found>
   void compare(const std::shared_ptr<Comparison>& comparison, bool has_news, bool has_legacy,
                Changed if_changed, Found if_helped);
@@ -39,6 +43,7 @@ class NetworkWatch {
   asio::steady_timer timer_;
   sockets::NetworkEvents events_;
   std::map<VmId, int> ids_;                             // in `events_`
+  std::map<uint64_t, Clock::time_point> changes_;       // the last of each VM, by its namespace's cookie
   std::map<VmId, std::shared_ptr<Comparison>> of_vms_;  // those with sessions
   std::shared_ptr<Comparison> of_host_;                 // null unless it is watching
   std::shared_ptr<const base::Descriptor> hosts_netns_ =

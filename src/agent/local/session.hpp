@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "agent/local/hearing.hpp"
@@ -73,6 +74,11 @@ class Session : public std::enable_shared_from_this<Session>, Hearing::Listener 
   std::vector<wire::Meet> wishes;       // that wait for the name
   bool is_group_named = false;          // to the broker
   std::shared_future<Residents> heirs;  // one search serves all its channels (recalls.hpp)
+
+  // These are NetworkWatch's. An earlier agent may have given the process a channel with any VM.
+  Clock::time_point network_changed = Clock::now();  // as its mailbox has it
+  std::set<uint64_t> peers;                          // the cookies of their namespaces
+  bool has_unknown_peers = false;
 
  private:
   struct Letter {

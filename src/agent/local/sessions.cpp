@@ -46,6 +46,7 @@ bool Local::has_room_for_session(const Site& site) {
 
 Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   Session::Handler& handler = *this;
+  const bool may_have_channels = !greeting.socket || greeting.keeps_channels;
   const auto session =
       std::make_shared<Session>(hearing_, SessionId{++numbers_}, site, handler, std::move(greeting));
   const pid_t pid = session->process().pid();
@@ -54,7 +55,8 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().mapless_at.store(0);  // it may be of another machine
   session->mailbox().tcp_ports.assign(tcp_ports_);
   session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
-  note_network_change(session->mailbox());  // likewise
+  note_network_change(session->mailbox(), session->network_changed);  // likewise
+  session->has_unknown_peers = may_have_channels;
   site.sessions.insert(session);
   sessions_.emplace(session->id(), session.get());
   site.idle_guests.remove(pid);
@@ -231,6 +233,8 @@ void Local::act(to_local::KeepPorts& message) {
 
 void Local::act(to_local::Tell& message, Session& session) {
   if (std::holds_alternative<wire::Far>(message.message)) told_of_far_.insert(&session);
+  if (const auto* grant = std::get_if<wire::Grant>(&message.message); grant && grant->peers_netns != 0)
+    networks_.add_peer(session, grant->peers_netns);
   std::visit([&](const auto& letter) { session.send(letter, message.enclosures); }, message.message);
 }
 

@@ -138,7 +138,7 @@ struct Mailbox {
   // The agent's, for sockets that take slots by their tickets.
   PortRanges tcp_ports;
   Atomic<uint32_t> keeps_first_exchange;  // on TCP
-  Atomic<uint64_t> network_changed_at;    // anywhere on the host, by the clock of nearwire_ticket::dialled_at
+  Atomic<uint64_t> network_changed_at;    // the host's, its own or a peer's. Like nearwire_ticket::dialled_at
 
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);
