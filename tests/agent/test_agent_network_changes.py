@@ -119,6 +119,16 @@ def test_a_change_blocks_the_connection_until_it_is_undone(agent, first, block, 
     talk.assert_well()
 
 
+@pytest.mark.parametrize("iptables", ["iptables-nft", "iptables-legacy"])
+def test_a_first_ipset_is_watched_from_its_rule_on(agent, iptables):
+    talk = Talk(agent)
+    time.sleep(0.8)  # The agent finds no sets.
+    talk.sh(f"{SERVER} ipset create barred hash:ip")
+    talk.sh(f"{SERVER} {iptables} -A INPUT -m set --match-set barred src -j DROP")
+    time.sleep(1.5)  # The probes that follow the rule must not find the block.
+    talk.assert_blocked(talk.sh(f"{SERVER} ipset add barred 10.0.1.2"))
+
+
 def test_an_idle_connection_is_blocked_before_its_next_byte(agent):
     talk = Talk(agent, ports=(7000, 7001))
     talk.ask(talk.client, "rest"), talk.ask(talk.server, "rest")
