@@ -8,6 +8,7 @@ add_test(NAME guest.units COMMAND guest_test)
 
 include(../support/pytest.cmake)
 add_pytest(guest.birth test_birth.py)
+add_pytest(guest.late_joins test_late_joins.py)
 add_pytest(guest.desks test_desks.py)
 add_pytest(guest.offers test_offers.py)
 add_pytest(guest.many_peers test_many_peers.py)
