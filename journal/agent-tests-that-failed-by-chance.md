@@ -62,3 +62,9 @@ We wrongly guessed that deleting the 400 bridges of `leave_on_a_full_host_deafen
 `test_traffic_goes_to_tcp_and_comes_back` failed once under ASan, with 8,192 bytes of shared memory just after `drain`. It drains under traffic, and wanted none at once.
 The agent rightly keeps a sealed channel that has an unread byte, until its next tick after [the recall](recall.md), and counts it. The test's client has a byte on a ring for about a hundredth of its time.
 So the test was wrong, and there are now two. With a connection at rest, the memory must be gone when the command returns, as before. Under traffic, no connection may be on rings by then, and the memory must follow.
+
+## Six seconds on TCP after a reunion
+
+`programs.peers` failed once in about six runs, on a loaded machine, with 81% of its bytes on rings after 20 migrations. All four connections had last used TCP six seconds after the last arrival.
+That is when the agent's first slow tick was due, and a tick clears `Header::starved`. So we infer that a request for a larger pool had been granted nothing, and that its writers spilled until that tick.
+We did not find why it was refused, and 355 further reunions did not show it again. A pool that has asked now gets its next tick within a second, whatever the answer.

@@ -435,12 +435,12 @@ void ChannelTable::grow(Party& party, const wire::Grow& message) {
   const uint32_t blocks = channel->pool().blocks();
   const auto more = std::min<int64_t>(channel->pool().next_size(price_for(channel->pool())) - blocks,
                                       room_to_grow(*channel, party.vm) / channel::kBlockBytes);
-  // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
+  // If nothing is granted, Header::starved keeps the writers from asking again until the pool's next tick.
+  grown_.insert(channel);
+  tick_within(kTick);
   if (more <= 0) return;
   channel->grow_to(blocks + more, side);
   if (channel->pool().blocks() > blocks) channel->pool().set_price(price_for(channel->pool()));
-  if (channel->pool().blocks() > Pool::kFirstBlocks) grown_.insert(channel);
-  tick_within(kTick);
 }
 
 std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason refusal) {

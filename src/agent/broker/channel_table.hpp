@@ -155,7 +155,7 @@ class ChannelTable {
   std::map<TwoVms, Between> between_vms_;
   std::map<const Vm*, size_t> count_by_vm_;
   std::unordered_multimap<const Party*, Ended> ended_;  // by that side's party
-  std::unordered_set<HeldChannel*> grown_;              // those whose pools are above their floor
+  std::unordered_set<HeldChannel*> grown_;              // whose pools have grown, or have just asked to
   int64_t hoarded_ = 0;                                 // as of the last tick
   int64_t desks_given_ = 0;
   uint64_t next_id_;
