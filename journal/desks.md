@@ -96,7 +96,7 @@ Three runs of the last build followed on an otherwise idle machine, with 4 worke
 
 ### An overloaded start
 
-Three changes ended the collapse. They were timed together, except that a local profile showed the first one's effect.
+Three changes ended the collapse on an idle machine. They were timed together, except that a local profile showed the first one's effect.
 
 | Change | Why |
 |---|---|
@@ -115,6 +115,8 @@ These runs were on an idle machine with no stolen time, one round each.
 | 24 workers, 1,000 requests a second | 25 s | 0.62 | 1.07 | 8.3 ms, 1.3 ms | 0.59 | 83% | 219 | 0.52 |
 
 **24 workers now get their requests served, but still cost more than TCP.** In the first of those runs 43 requests failed, against 4 on TCP. The earlier runs on that machine had stolen time, so they do not show what the pace gains with 4 workers.
+
+One more run of 24 workers, at 800 requests a second, shared its cores with other tests that took about half of them. **It collapsed again.** TCP was not run beside it, and the loss on an idle machine has no profile yet.
 
 ### What is left
 
