@@ -7,26 +7,12 @@ reader must get all of it. The real lock is the whole machine's, so a slow `geti
 `control`: the server's VM has no --pid.
 """
 
-import os
-import subprocess
-
 from rig.hosts import run
-from scenarios.ports import read_after_cut
-
-SLOW_LINKS = b"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <unistd.h>
-int getifaddrs(void* list) {
-  if (gettid() != getpid()) sleep(2);
-  return ((int (*)(void*))dlsym(RTLD_NEXT, "getifaddrs"))(list);
-}
-"""
+from scenarios.ports import read_after_cut, slow_down_links
 
 
 def case():
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", "/run/slow.so"], input=SLOW_LINKS, check=True)
-    os.environ["LD_PRELOAD"] = "/run/slow.so"
+    slow_down_links()
     return read_after_cut(3)
 
 

@@ -1,5 +1,6 @@
 """Containers behind a published port, their neighbours, and a slow reader."""
 
+import os
 import subprocess
 
 from rig.hosts import CONTROL, LAB, Host, Vm, sh
@@ -60,7 +61,25 @@ def deliver_after_exit(client, server, address, pause):
         raise RuntimeError("the server failed")
 
 
-def read_after_cut(seconds):
+SLOW_LINKS = b"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+int getifaddrs(void* list) {
+  if (gettid() != getpid()) sleep(2);
+  return ((int (*)(void*))dlsym(RTLD_NEXT, "getifaddrs"))(list);
+}
+"""
+
+
+def slow_down_links():
+    """The real lock on links is the whole machine's, so a slow `getifaddrs` in later agents stands for it."""
+    build = ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", "/run/slow.so"]
+    subprocess.run(build, input=SLOW_LINKS, check=True)
+    os.environ["LD_PRELOAD"] = "/run/slow.so"
+
+
+def read_after_cut(seconds, lost_pings=0):
     """A server exits on 2 MB while its reader's VM is cut off, with its carrier up. True if all of them come."""
     one, two = Host(1), Host(2)
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", two, "10.0.0.2").add(pid=not CONTROL)
@@ -70,6 +89,11 @@ def read_after_cut(seconds):
         f" elements = {{ 10.0.0.2 timeout {int(seconds * 1000)}ms }}; }};"
         " chain in { type filter hook prerouting priority 0; ip saddr @now drop; }; }'"
     )
+    if lost_pings:
+        server.sh(
+            "nft 'table ip lose { chain in { type filter hook prerouting priority 0;"
+            f" icmp type echo-request numgen inc mod 100000 < {lost_pings} drop; }}; }}'"
+        )
     server.process.kill()
     end = client("outcome('c', 30)")
     print(f"expected: {WHOLE}; came:", end and end[0])

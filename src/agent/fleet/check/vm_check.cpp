@@ -146,6 +146,7 @@ void VmCheck::silence(const Crash& crash) {
   context_->dead.add(had, are_all, steady_now(), delivering_);
   bool has_carrier = true;
   try {
+    if (has_bytes_left) await_first_answer();
     has_carrier = territory_.has_carrier();
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});
@@ -164,6 +165,16 @@ void VmCheck::begin_delivery() try {
   watch_delivery();
 } catch (const std::exception& error) {
   log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});
+}
+
+// On a busy host the answer can come just after the ping has returned.
+void VmCheck::await_first_answer() {
+  constexpr int kTries = 5;
+  for (int tries = 0; tries < kTries && delivery_ && !*delivering_; ++tries) {
+    std::this_thread::sleep_for(kTick / kTries);
+    next_ping_ = kNever;
+    watch_delivery();
+  }
 }
 
 Time VmCheck::watch_delivery() {

@@ -65,6 +65,7 @@ class VmCheck {
   void date_restored_sockets(SocketListing& listing);
   void silence(const Crash& crash);
   void begin_delivery();
+  void await_first_answer();
   Time watch_delivery();
   void end_delivery();
   void tell_of_remains(SocketQuery::State remains) const;
