@@ -17,9 +17,9 @@ struct Stranger {
 };
 
 // Names count up, so they spread well. Two that collide only delay each other.
-Stranger strangers[512];
-Stranger strange_vms[128];
-Stranger asked_vms[128];
+constinit Stranger strangers[512]{};
+constinit Stranger strange_vms[128]{};
+constinit Stranger asked_vms[128]{};
 uint32_t era;
 int64_t declines_until;  // each of those is for one process, so others must be asked for too
 
