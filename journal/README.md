@@ -178,6 +178,7 @@ programs through live migrations. Later versions are timed against it.
 - [Why agents fell behind, and what they cost](agent-under-load.md)
 - [The agent and the tail](the-agent-and-the-tail.md)
 - [The agent's share of a dense host](the-agents-share.md)
+- [Claims, desks and the new placement against 0.5.0](claims-against-0.5.0.md)
 - [Suspicions about the agent that came to nothing](suspicions-about-the-agent.md)
 
 ## Crashes and the fleet
