@@ -124,6 +124,7 @@ programs through live migrations. Later versions are timed against it.
 - [Homes for threaded processes](homes-for-threaded-processes.md)
 - [Threads that are born at home, and what homes cannot give](threads-born-at-home.md)
 - [Trials of placement](placement-trials.md)
+- [Where the slowest requests wait](the-dense-tail.md)
 - [Seats: one core for two threads that take turns](seats.md)
 - [A stream's two ends on one core](streams-on-one-core.md)
 - Not in the product: [Sizing the hearth, and what made a bad round](sizing-the-hearth.md)
@@ -152,6 +153,7 @@ programs through live migrations. Later versions are timed against it.
 - [Counting what a fork, an exec and a short connection cost](pages-of-a-fork.md)
 - [What forks and many threads cost](costs-of-forks-and-threads.md)
 - [What short connections still cost](what-short-connections-still-cost.md)
+- [The rows that lose to TCP](rows-that-lose.md)
 - [What traffic on TCP pays, measured in turns](the-last-few-percent.md)
 - Not in the product: [What traffic on TCP pays](traffic-on-tcp.md)
 
@@ -178,6 +180,7 @@ programs through live migrations. Later versions are timed against it.
 - [Why agents fell behind, and what they cost](agent-under-load.md)
 - [The agent and the tail](the-agent-and-the-tail.md)
 - [The agent's share of a dense host](the-agents-share.md)
+- [A crowd of quiet workers](a-crowd-of-quiet-workers.md)
 - [Claims, desks and the new placement against 0.5.0](claims-against-0.5.0.md)
 - [Suspicions about the agent that came to nothing](suspicions-about-the-agent.md)
 
@@ -198,6 +201,7 @@ programs through live migrations. Later versions are timed against it.
 - [The directory at 1,000 hosts](the-directory.md)
 - [An agent whose cost follows its own host](keepers.md)
 - [When the fleet's own traffic is the overload](overload-of-the-fleet.md)
+- [A thousand real agents](a-thousand-agents.md)
 - [The fleet with real agents, and across real links](the-fleet-at-scale.md)
 
 ## Migration
@@ -239,9 +243,11 @@ programs through live migrations. Later versions are timed against it.
 - [A cold start and sockmap by default](honest-defaults.md)
 - [Goals and bounds](goals-and-bounds.md)
 - [Getting the lab to 2,560 VMs, and across machines](scale.md)
+- [Where the time goes on 64 machines](where-the-time-goes.md)
 
 ## Figures, newest first
 
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 - [What the recall costs in speed](cost-of-the-recall.md)
 - [What the bug fixes of 0.5.0 cost](cost-of-the-bug-fixes.md)
 - [The figures of 0.5.0](figures-of-0.5.0.md)
@@ -276,6 +282,7 @@ programs through live migrations. Later versions are timed against it.
 - [Testing the agents that follow addresses](testing-the-keepers.md)
 - [An independent check of the recall](an-independent-check-of-the-recall.md)
 - [The promises of 0.5.0](promises-of-0.5.0.md)
+- [The promises of 0.6.0](promises-of-0.6.0.md)
 - [What the manual promises beyond 0.4.0](promises-beyond-0.4.0.md)
 - [A record of clients' calls, before the fixes](record-before-the-fixes.md)
 - [A record of clients' calls after the last group of fixes](record-after-the-fixes.md)
@@ -303,6 +310,7 @@ programs through live migrations. Later versions are timed against it.
 - [A third check of the tests that changed for 0.5.0](changed-tests-0.5.0-third-check.md)
 - [A fourth check of the tests that changed for 0.5.0](changed-tests-0.5.0-fourth-check.md)
 - [The tests that changed with the last group of fixes](changed-tests-0.5.0-fifth-check.md)
+- [The last changes before 0.6.0, and their tests](changed-tests-0.6.0.md)
 - [The tests that changed for 0.4.0](changed-tests-0.4.0.md)
 - [The tests that changed for 0.4.0: a second check](changed-tests-0.4.0-second-check.md)
 - [The tests that changed for 0.4.0: a third check](changed-tests-0.4.0-third-check.md)
@@ -326,4 +334,5 @@ programs through live migrations. Later versions are timed against it.
 ## The manual and the releases
 
 - [A manual that a newcomer can use](the-manual.md)
+- [A newcomer's walk through 0.6.0, and the proof of its upgrade](release-0.6.0.md)
 - [Each release's changes in full](changes-by-release.md)

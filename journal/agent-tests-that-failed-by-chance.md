@@ -68,3 +68,15 @@ So the test was wrong, and there are now two. With a connection at rest, the mem
 `programs.peers` failed once in about six runs, on a loaded machine, with 81% of its bytes on rings after 20 migrations. All four connections had last used TCP six seconds after the last arrival.
 That is when the agent's first slow tick was due, and a tick clears `Header::starved`. So we infer that a request for a larger pool had been granted nothing, and that its writers spilled until that tick.
 We did not find why it was refused, and 355 further reunions did not show it again. A pool that has asked now gets its next tick within a second, whatever the answer.
+
+## A fourth channel
+
+`test_a_full_channel_gets_another` once found four channels for 901 connections, where three have room. That was on an overloaded machine, with a change to the claims half made. **We did not find the cause.**
+It passed 240 more runs, and 77 in which the agent and the programs were stopped at random for up to 1.2 s. By reading, the agent makes no fourth channel for claims while the third has room.
+So the likeliest cause is one connection that got no ticket, as when the kernel cannot allocate one, and was offered. That costs a channel and no byte. The test now prints the status, which counts the offers.
+
+## A channel that did not give way
+
+`test_channels_give_way_to_a_program_that_needs_their_address_space` failed once in a whole run, and the fault was the product's. A call that meets `RLIMIT_AS` ends the session and is made again.
+But a socket keeps its channel mapped until its peer's run is over, and the second try did not wait for that. The test stops at its first sight of a channel, so its peer was seldom in a run: 7 times in 320 on busy cores.
+With a connection that was on rings, it failed each time. The call now waits for the channels to go, for a second at most. None of 320 runs failed after that, and a new test starts from rings.

@@ -125,15 +125,13 @@ This is weaker than the offer's proof in one case. A VM of the same tenant that 
 | List the ports of the helpers' rules | A rule need not name a port |
 | **Offer everything where any rule may assign a helper** | Built. The agent reads nftables' helper objects and the `CT` targets of both iptables, at a process's first meeting and after each change. The finding stands until a reload, since a connection keeps its helper after the rule has gone |
 
-A host with such a rule has the offer's speed. A connection that is born within 200 ms of a first rule can have some bytes on rings before its channel is sealed. Helpers of tc and Open vSwitch are found only on their usual ports.
+A host with such a rule has the offer's speed. A connection that is born within 200 ms of a first rule can have some bytes on rings before its channel is sealed. Helpers of tc and Open vSwitch are [found only on their usual ports](bugs/switchs_helper_misses_ring_bytes.md).
 
 **First bytes.** With `tcp.first_exchange`, a socket claims only once its ticket shows bytes both ways. Counting calls, as offers do, would let a request in many pieces through.
 
 **A dialler that joins late** has missed the probes that followed a change. Each mailbox has the time of the last change, and the ticket that of the handshake. A dialler that is older asks for a probe as it joins, unless it has just been acknowledged.
 To probe from the acceptor was rejected, since a firewall picks a lost connection up only from its dialler. An old socket that is retransmitting claims nothing, or its probe would seal the channel again and again.
-One can still claim before its first retransmission. Its rings then carry nothing, since TCP has unacknowledged bytes, but `ss` shows `shm` in place of `blocked` until the next periodic probe.
-**That is open.** `agent_network_changes` starts its agents without tickets. In one run with them, no byte was late in any of its 19 cases, and 2 failed on that report.
-The cure is probably for an old socket to claim only once TCP has had a byte of it acknowledged since it left its slot. That suite should then get tickets.
+At first one could still claim before its first retransmission, and we believed that its rings then carried nothing. [That was wrong](bugs/claim_carries_bytes_past_a_block.md), and is mended.
 
 **A hidden slot.** The other side can clear a cell, and the agent then probes nothing there. So every 16th upkeep looks at the cell, and seals the slot if it is gone. A peer that restores the cell for each request still gets by, as one that toggles the seal always could.
 It can also forge a slot's ports, and so escape a later `agent tcp --port`.
@@ -219,9 +217,8 @@ An early run of `dense` had 11 failed requests against TCP's 2, during a deploy.
 |---|---|---|
 | Holders | `guest/socket/{holders,claims}.cpp`, `sockets/references.*` | Put the file's references and registrations in the ticket, so that a passed socket can claim. The ticket could also replace the two marks of a socket that was never shared |
 | Restores | `agent/local/{restored,packing}.*` | A restored connection, or one that is older than the programs, is offered, and gets its rings as before. To claim, the agent would write its first numbers and its bond into its storage. That was not built: it needs the offer's proof anyway, and saves one pairing for each migration |
-| Desks | `guest/link/{mapping,waking}.*`, `agent/broker/{held_channel,channel_table,sealing}.*`, `layout.hpp` | First lanes, which claimed channels lack, so a threaded process's epoll sets share one doorbell. Split `Mapping` into the process's desk and its peers. Make `died`, `has_locked_bell` and `mapped_blocks` a desk's. Then families |
 | The last deletions | `agent/broker/pairing.*`, `agent/local/examiner.*`, `agent/channels/lease.*`, `guest/link/far_addresses.*` | None is safe yet. Offers serve QEMU, restores, sockets that have changed hands, hosts with conntrack helpers and hosts that refuse the programs |
 | The forecast | `src/assess` | It still counts a brief connection as gaining only from 60 messages on, which was measured with offers |
 | The agent's time | `agent/channels/pool.*`, `agent/local/network_watch.*` | It took 0.21 to 0.24 cores on `dense`, in one run. At peak, 28% of that was `madvise` on pools, about 13% probes, 6% reading ipsets and 4% counting joins |
 
-Issue 56's costs of forks, reloads, threads and draining have not been touched.
+[Desks](desks.md), lanes and families have been built since. [The reload and the drain](a-crowd-of-quiet-workers.md#the-other-goals) have been measured, and not changed.

@@ -2,7 +2,7 @@
 
 [The changelog](../CHANGELOG.md) has the upgrade steps and the new features. These are the fixes and smaller changes.
 
-## Since 0.5.0
+## 0.6.0
 
 ### Rings from a connection's birth
 
@@ -11,7 +11,7 @@ The kernel now [proves a connection's two ends](../docs/install.md#tickets) at i
 - The service and the chart attach two BPF programs to `/sys/fs/cgroup`. **If you start the agent in another way, or cgroup2 is mounted elsewhere, set `cgroup`.** Otherwise the agent pairs each connection itself, which is slower. `nearwire doctor` has the check `tickets`.
 - **If a firewall or a sensor reads connections' first bytes, set `tcp.first_exchange = true`.** If tc or Open vSwitch gives a conntrack helper to an unusual port, put that port in `tcp.ports`.
 - The workers of a service [share their channels](../docs/architecture.md#desks-and-families) if the kernel lets them read each other's memory. `wide_families` lets others do so.
-- Quiet connections now use rings too, so the reason `too_quiet` no longer occurs.
+- Quiet connections now use rings too, except [on a crowded host](a-crowd-of-quiet-workers.md). The reason `too_quiet` no longer occurs.
 - After a migration has brought two VMs together, an idle connection returns to rings at its next use.
 
 ### The recall
@@ -37,6 +37,7 @@ Bytes that are unread in a ring are now [sent again over TCP](../docs/architectu
 - Lightly loaded Go programs use less CPU time, since a short turn no longer wakes the runtime's monitor, and they now get [homes](../docs/architecture.md#homes).
 - One rule now sizes the homes, and a full host uses every core. `NEARWIRE_HOMES=0` keeps one program out.
 - Large files that a process sends by `sendfile` on several connections at once now go by TCP, which copies less.
+- An event loop with no connection on rings no longer spins, and the library adds less to a start, a `fork` and an `exec`.
 - Programs on musl 1.2.5 and 1.2.6, on a musl that is built for size, and Debian 13's static BusyBox now use rings. They stayed on TCP with the reason `system_calls`.
 - A server whose children exit without closing their sockets, as PostgreSQL's do, could come to keep its shorter connections on TCP for too long. It no longer does.
 - A computed jump to just before a `syscall` no longer goes astray in a large program or beside a large mapping. A `syscall` that cannot be made safe against that is left alone, and its process stays on TCP.
@@ -67,6 +68,9 @@ Bytes that are unread in a ring are now [sent again over TCP](../docs/architectu
 - A crashed VM's own host sends its resets, so most partners get their errors even while both agents are frozen, and partners outside Nearwire get them too. Each agent has one more process for that, `nearwire-resets`.
 - A VM's sockets are reset on several cores when there are very many.
 - An agent that has stood still no longer pings every host.
+- A server that exits while its reader is cut off, with only its FIN left to send, no longer gives that reader a reset if its host's first ping is late.
+- A supervisor no longer replaces a worker that only waits for a core.
+- [Eight rare combinations of faults](keepers.md#their-causes), most with a standby that takes over an address, no longer reset a living connection or delay an error. After a crash, errors can take a second longer while another host is slow to answer.
 - On an overloaded host, the agent could reset connections whose peer had answered it, or those of a VM that had just resumed. It now keeps both.
 
 ### Resets

@@ -30,5 +30,5 @@ Every run is shown, in order. The dense host's peak on TCP was given, and not me
 | | A socket map | 1.11, 1.08, 1.12 | 0.67, 0.85, 0.57 | |
 
 The dense host now gains more than a socket map in each run, **but its tail is two to six times that of 0.5.0.** The gain is meant to be guarded by p99, so this is not yet a win.
-We have not traced the tail. In [the grid](one-rule-for-placement.md#a-grid-before-a-rule) tighter homes gave just this trade, so the size of the shared home is the first suspect, and the pace of desks after each deploy the second.
+We [traced the tail later](the-dense-tail.md). In [the grid](one-rule-for-placement.md#a-grid-before-a-rule) tighter homes gave just this trade, so the size of the shared home is the first suspect, and the pace of desks after each deploy the second.
 The stock shop has drawn level with a socket map. Larkspur's ranges overlap.

@@ -116,7 +116,7 @@ These runs were on an idle machine with no stolen time, one round each.
 
 **24 workers now get their requests served, but still cost more than TCP.** In the first of those runs 43 requests failed, against 4 on TCP. The earlier runs on that machine had stolen time, so they do not show what the pace gains with 4 workers.
 
-One more run of 24 workers, at 800 requests a second, shared its cores with other tests that took about half of them. **It collapsed again.** TCP was not run beside it, and the loss on an idle machine has no profile yet.
+One more run of 24 workers, at 800 requests a second, shared its cores with other tests that took about half of them. **It collapsed again.** TCP was not run beside it, and [its profile](a-crowd-of-quiet-workers.md) led to a rule that keeps such workers on TCP.
 
 ### What is left
 
@@ -126,4 +126,4 @@ One more run of 24 workers, at 800 requests a second, shared its cores with othe
 4. Give diallers their desks as they connect. They now ask only once the load has begun.
 5. Of a sealed channel with unread bytes, a successor keeps only one process's part, so it serves only that one's heirs.
 6. A process that changes its security label by writing to `/proc` stays in its family.
-7. `wide_families` has no test, and desks have not run under the sanitizers, through CRIU or under QEMU.
+7. Desks have not run under the sanitizers, through CRIU or under QEMU.

@@ -10,3 +10,5 @@
 - On saturated cores, a killed agent or a crashed target can keep a migrating VM frozen for up to 10 s, and a crash's error can take over 2 s.
 - If the agent is stopped while it has borrowed a socket, epoll can still report that socket after its last close. A program outside Nearwire that has taken such a socket loses those registrations at its owner's close.
 - An idle program keeps an ended channel mapped until its next socket call, if it sleeps outside `poll`, epoll and `accept` or shares an epoll set between threads and processes. So does one with threads that sleeps in `accept` after it has been near its descriptor limit.
+- If a new agent is frozen for over a second while it recovers, a child of a worker that was killed just then can [wait for seconds and lose its connection](promises-of-0.6.0.md#what-broke).
+- On overloaded cores, a read that does not block can give fewer bytes than a peek has just shown. The next read gives the rest.

@@ -41,12 +41,14 @@ The second and third were not built.
 
 | Goal | Result |
 |---|---|
-| 1,000 real agents form within 10 s | **Missed.** They do not form in 30 s on 32 shared cores. See [Forming](#forming) |
-| Those in churn, a restart of all and a cut, with every error in 2 s | **Not measured.** The simulation has [up to 1,000 hosts](#figures) |
+| 1,000 real agents form within 10 s | Met on 32 shared cores, in 7.6 to 8.8 s. **Missed** on [64 machines with slow tunnels](a-thousand-agents.md) |
+| Those in churn, a restart of all and a cut, with every error in 2 s | **Missed** on those machines. The simulation has [up to 1,000 hosts](#figures) |
 | One agent among 5,000: 400 packets a second, 0.02 cores, 32 MiB | **444 packets and 0.069 cores,** in 16 MiB. Idle, it takes 182 and 0.017 |
 | 6,500 lines | **11,300,** against 10,500 before. See [The rules for single connections](#the-rules-for-single-connections) |
 
 ## Forming
+
+This is what we tried before [the causes](a-thousand-agents.md#why-they-did-not-form-on-one-machine) were known.
 
 `measure_swarm.py 1000` starts real agents with one seed and no VMs. It ran three times on each of two builds, on 32 cores. **None formed within 30 s.** The seed gave no status by then.
 
@@ -77,7 +79,7 @@ So the model lacks something. It has no supervisor that kills a starved seed, no
 
 The short greeting was also tried in fleets of 18 to 256. It did not end the storm of `Overloads.AgentsThatStartTogetherKeepEveryConnection`, so they greet as before.
 
-A question is left for many machines: do 1,000 agents that share no cores stay calm through a restart of all and a cut into halves?
+[Profiles later showed](a-thousand-agents.md) that the kernel's table of neighbours and the supervisors were what the model lacked.
 
 ## Figures
 
@@ -98,6 +100,9 @@ With no connections the churn had taken 0.016 cores. So the miss is the cost of 
 | Listings, sweeps and the admission of VMs | 0 | 40% |
 
 No function took over 5% in the churn, and switches between threads took 13%. A census cannot be rarer than every 0.5 s and keep the 2 s. Only news of each handshake from the kernel could replace it.
+
+A later profile was as flat. An index of departures took the search of the directory from each tick, and its lookups are now 0.2% of the idle samples. The checks' timer is also woken less often.
+Neither shows in the totals. One profiled run each gave 438 packets and 0.081 cores before, and 434 and 0.088 after. An idle agent already takes the goal's 0.02 cores.
 
 `fleet_measure HOSTS VMS` simulates every host. These are single runs of an earlier commit, in which all followed.
 
@@ -133,12 +138,45 @@ These ran with that wider rule for bridges.
 | 600 of 24 hosts | 2 break a promise | 3 | 1 |
 | 6,000 of 3 hosts | 14 | 15 | |
 
-Only seeds 5559 and 6330 of 3 hosts have false resets, and neither is traced. The second had one before. The first had one in 489 of 1,000 plays before, and in 469 now.
+Only seeds 5559 and 6330 of 3 hosts had false resets.
+
+### Their causes
+
+Each was then traced, and fixed in 66513978. The last argument of `fleet_schedules` gives the number of replays. Two counts are for the whole directory and for following.
+
+| Seed | Plays that broke a promise, before | Now | Cause and cure |
+|---|---|---|---|
+| 5559 | 89 of 200 | 0 | A new agent reported a death late, and reset a standby's connection after 0.2 s, while the news of that standby was finding a bridge. The quick reset now waits, for about a second, while a living host is behind |
+| 6330 | 200 of 200 | 0 | A standby's silence in a migration was excused while the judge was cut off, and counted all at once when it arrived. The questions now begin anew |
+| 1705 | 30 and 30 of 30 | 0 of 100, and 0 of 30 | A next owner's answers to pings vouched for the last owner's host. They now count only once the oldest connection has answered too, which left 6 of 30. A dead VM's last answers, out of the queue, had done that. So they also do not count while the host answers late |
+| 1179 | 0 and 8 of 30 | 0 | Hearsay ended the first silences after a cut, so the agent did not hurry to probe the rest. They came back in turns, which looked like an overload. The signs were never at fault |
+| 1354 | 4 and 12 of 30 | 0 | Our reasoning above was wrong. A death that is reported after the next owner's start outranks nothing, and is sent in front of that owner's record. A host that learnt both at once dropped it. It is now read again afterwards |
+
+Sending that death after the record also cured 1354. But a receiver would take it for the sender's last word, and by reasoning correct it for ever.
+
+30,000 more schedules of 3 hosts, from seed 100,000, then showed three more causes.
+
+| Seed | Cause and cure |
+|---|---|
+| 103510 | A paused VM took its own silence for that of an unannounced next owner. A connection that is younger than the death now needs a link to be judged |
+| 102499 | A dead VM's host and a next owner of unknown age overruled each other every 4 ms for ever, and no partner got an error. A dead VM's defences now run out |
+| 110746 | A death from an earlier boot replaced a later one. The later is now defended |
+
+**These remain,** as expected failures in `second_faults_test.cpp`.
+
+| Seed | Breach | Cause |
+|---|---|---|
+| 115176 | A false reset | The next owner is unannounced, and paused for over a second |
+| 129472 | A false reset | The VM is in a blackout of 2.2 s, while its host's agent and the judge's have both been cut off |
+| 105818 | Missed deaths | A VM dies unannounced. Its last packets leave a queue after a next owner with a firewall has come, and pass for that one's |
+| 505594, 509231 | False resets | An agent loses its files, and dates the last owner's death after the next one's start. A queue then holds up that one's answers |
+
+The last row is from 15,000 schedules of 3 hosts that nothing was tuned on, from seed 500,000. **There the fixes show little.** 33 broke a promise before and 36 after, with 2 false resets each, 2 and 0 missed deaths, and 144 and 153 late errors.
+300 of 24 hosts that follow had one late error each. The late errors that remain were not traced.
 
 ## What following loses
 
 - A host that is cut off within 0.5 s of its first connection to an address cannot tell a dead VM from a paused outsider. The error comes when the cut ends. Only a whole directory avoids that. `following_test.cpp` keeps it as an expected failure.
-- Errors are late more often in schedules like 1179 and 1354.
 - After a rack's death, `Overloads.ARacksDeathThatCausesOneGivesItsErrors` wants under 300 packets at the busiest host in one second. That swings between 264 and 306 in both kinds of fleet, and with following the test's second has 300 or more. So only fleets with the whole directory run it.
 
 ## The rules for single connections

@@ -20,7 +20,7 @@ Figures are gains over TCP by `nearwire bench sendfile --only nginx --turns 6`, 
 So each process keeps about one such connection on rings, and a single download is as before. The socket stays on TCP for good, also for small answers.
 
 On an otherwise idle guest, with three other benchmarks beside it, three alternating runs gave 0.91, 0.90 and 0.93 against 0.62, 0.61 and 0.61. The p99 was 0.96 to 1.06 of TCP's, against 1.70 to 1.86.
-**The goal of 1.0 is missed.** The connections that stay on rings carry 8% of the bytes. We did not profile the rest.
+**The goal of 1.0 is missed.** The connections that stay on rings carry 8% of the bytes. [They were the rest](rows-that-lose.md#large-files), and now take TCP too.
 
 ## A program for each connection
 

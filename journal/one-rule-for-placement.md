@@ -137,11 +137,11 @@ Ten times a second the agent measures loads and turns, and takes the first of th
 | The load is light | One core. Above a quarter of a core, a mesh of many services shares three |
 | Single cores keep to the rule, and there are under 12 processes for each of the host's cores | Each process has one of the fewest cores, or several if it needs them |
 | A mesh would fill the host without homes | The same, on every core. Turns would wait there in any case |
-| A shared home keeps to the rule | All share the fewest cores |
+| A shared home keeps to the rule | All share the fewest cores that are [at most 45% busy](the-dense-tail.md), or all that may be homes |
 | Otherwise, or if most of the load is one or two loops that each fill a core | None |
 
 Except on a full host, one free core stays out. The agent's own threads keep to the cores that are no homes, until those have been too few for 300 ms, or other work starves it there. The threads that detect crashes may always run anywhere.
-A host that is mostly threaded is spread over all cores that may be homes, since threads gain by keeping to one core and little by sharing it. Nobody gets a home while threaded services with turns of over 0.4 ms have a quarter of the load.
+A host that is mostly threaded is spread over all cores that may be homes, since threads gain by keeping to one core and little by sharing it. It stays so until threads have a quarter of the load, and in a mesh its other processes share those cores. Nobody gets a home while threaded services with turns of over 0.4 ms have a quarter of the load.
 
 Each thread that waits for rings moves itself home, and takes the policy `SCHED_BATCH`. A process leaves when two turns close together are 3 ms late or long, when the agent is silent for a second, and before any
 call that could see or pass on its affinity. A new thread shares its parent's home if most recent ones went on to use a ring, and otherwise starts with every core. A threaded process also leaves when it fills 80% of its home.

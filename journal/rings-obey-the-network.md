@@ -102,7 +102,7 @@ These are the present rules in full. The manual has the common cases.
 
 A connection on rings sends no packets of its own, so the agent *probes* it: the socket sends one empty TCP segment, which the peer's kernel answers.
 If either packet is stopped, the connection leaves its rings, and `ss` says `blocked by the network`. It then hangs or is reset, as it would on TCP.
-If both ends keep writing, `ss` may show `shm` until the next probe, although no byte passes. It gets rings again once TCP has carried its bytes. A rule that lets established connections through takes no rings away.
+It gets rings again once TCP has carried its bytes. A rule that lets established connections through takes no rings away.
 
 | What blocks the connection | It leaves its rings within |
 |---|---|
@@ -121,7 +121,7 @@ A lost packet or a paused VM can also leave a probe unanswered. That costs some 
 ### Firewalls and service addresses
 
 The probes also keep a connection in a stateful firewall's table, so they come sooner than `probe_seconds` if a conntrack timeout requires.
-An idle connection is probed as it takes rings, if the network has changed since its handshake.
+An idle connection sends its first request over TCP, and is probed as it takes rings, if the network has changed since its handshake.
 After `conntrack -F`, a lost translation still resets a connection that sends over TCP before its probe.
 
 A ticket sees through any translation of addresses. Without one, a connection to a service address uses rings only behind NAT in conntrack's default zone, IPVS

@@ -177,7 +177,7 @@ VMs migrate only within their machine. Frames cross unencrypted in VXLAN, so kee
 
 ### Limits
 
-- A lab has at most 256 hosts and 64,000 VMs, and a host 1,000 VMs.
+- A lab has at most 256 hosts and 64,000 VMs, and a host 1,000 VMs. Joined labs of N hosts each may have 65,536 / N in all.
 - VMs share the machine's kernel, files, users and process ids. No route leads out of the lab.
 - A freeze makes `epoll_wait`, and socket calls with a timeout, return `EINTR`, which can fail an ssh login.
 - A VM cannot migrate while a process that uses rings is being debugged, or may neither start a thread nor open two more descriptors.

@@ -57,7 +57,7 @@ Three of 3,630 sequences differed, each by an edge. About 95% of them had a slot
 - Twice the outside soak read a clean end from a peer that was killed on unread bytes, as its VM resumed from a pause. That is a fault of [the recall](recall.md), with or without claims. Its script is `death_after_pause_hides_unread_bytes`.
 - With agents killed and frozen, about one in 200 peers of killed ends got a reset for an end of file. None had before [a fork marked its ends](bugs/forked_writers_death_reads_as_reset.md).
   With the agent at work and a load of 196, 92 of 92 such peers read their end of file, within about 20 ms.
-- Three sequences had one more edge than TCP, in a watch for reading and writing, after a write of 20,000 bytes. Two of them were run again without desks, and differed there too. We did not trace it.
-- With desks, connections that used Fast Open put 1% of their bytes on rings or less, against 65% before. We did not look why.
+- Three sequences had one more edge than TCP, in a watch for reading and writing, after a write of 20,000 bytes. Two of them were run again without desks, and differed there too. [The widening of the send buffer](bugs/widened_buffer_raises_an_edge.md) does that.
+- With desks, connections that used Fast Open put 1% of their bytes on rings or less, against 65% before. They [get no tickets](rows-that-lose.md#fast-open).
 - A dialler that has not signed is not entered, so it spoils no entry. By reasoning, that crosses no connections by chance, which would take 64 equal bits within a second.
   Root in a VM of the same tenant who guessed both first numbers beforehand could pass for such a dialler, as for one on another host.

@@ -35,6 +35,8 @@ The trial therefore said each time that no gain was shown, though the benchmark 
 Rings carried 80% of the bytes in the trial's turns, against 84 to 88% in the benchmark, so turns of 12 s are a little short. The two side-by-side trials gave each service the same change within seven points.
 They found that two of the HAProxies cost 25 to 40% more on rings, while Redis saved 37%. Nobody has looked why.
 
+[A later check on Go](release-0.6.0.md#does-a-trial-misjudge-go) found its CPU time right, and cured reply times that were far too long.
+
 ## What it replaced
 
 `status` kept a decaying rate of each VM's ring writes, which was the last part of its forecast. That is gone, and with it one count in every write to a ring.

@@ -11,6 +11,6 @@ This bug is open. It is what remains of [a wider bug](killed_peers_end_is_report
 **Attempt.** The agent stamps the dead side's slots as it seals them, and that is in the product. A write that followed the kill at once was then reported second in 30 tries of 30, where the script had shown the bug.
 So the script now freezes the agent. With no agent, a peer that is killed in a run has no date at all, where release 0.5.0 had the tick.
 
-**Why the rest stays.** [The kernel has no finer date](../ends-on-the-ready-list.md#dating-a-killed-peers-end). A BPF program on the socket's change of state could take one.
+**Why the rest stays.** [The kernel has no finer date](../ends-on-the-ready-list.md#dating-a-killed-peers-end). The tickets' program [now takes one](killed_peers_end_is_overtaken.md), so only connections without a ticket have this bug.
 
 **Test.** `tests/bugs/epoll/killed_peers_end_is_dated_coarsely.py`

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <string>
 
 namespace nearwire::base {
 
@@ -15,8 +16,9 @@ void take_precedence(int niceness) {
   if (setsid() >= 0) set_session_niceness(niceness);
 }
 
-void set_session_niceness(int niceness) {
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << niceness;
+void set_session_niceness(int niceness, pid_t process) {
+  const std::string name = process == getpid() ? "self" : std::to_string(process);
+  if (getsid(process) == process) std::ofstream("/proc/" + name + "/autogroup") << niceness;
 }
 
 Haste::Haste() {

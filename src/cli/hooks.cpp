@@ -1,6 +1,7 @@
 // The commands for the BPF programs that outlive the agent.
 #include <iostream>
 
+#include "agent/daemon/settings.hpp"
 #include "backstop/backstop.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
@@ -28,6 +29,13 @@ void require_drained(const std::filesystem::path& folder) {
     base::fail("{} may have connections on rings: run nearwire agent drain first",
                status.at("host").get<std::string>());
   }
+}
+
+void detach_tickets(const std::string& cgroup, const AgentChoice& agents) {
+  if (!sockets::has_ticket_programs(cgroup)) return;
+  require_drained(control::kMachineStateFolder);
+  std::ranges::for_each(agents.folders(), require_drained);
+  sockets::detach_tickets(cgroup);
 }
 
 void show(bool as_json) {
@@ -64,23 +72,20 @@ const Command kTickets([](CLI::App& nearwire) {
   CLI::App* command =
       nearwire.add_subcommand("tickets", "Manage the kernel programs that prove each connection's two ends");
   command->require_subcommand(1);
-  const auto add_cgroup = [](CLI::App& verb) {
-    return verb.add_option("--cgroup", "A cgroup2 folder")
-        ->type_name("FOLDER")
-        ->default_val(sockets::kRootCgroup);
+  const auto add_cgroup = [](CLI::App& verb, const std::string& description) {
+    return verb.add_option("--cgroup", description)->type_name("FOLDER")->default_val(sockets::kRootCgroup);
   };
   CLI::App* attach = command->add_subcommand("attach", "Attach them, or replace those of another release");
-  attach->callback([cgroup = add_cgroup(*attach)] {
+  attach->callback([cgroup = add_cgroup(*attach, "A cgroup2 folder")] {
     if (is_wanted("NEARWIRE_TICKETS", "the programs for tickets are not attached"))
       sockets::attach_tickets(cgroup->as<std::string>());
   });
 
   CLI::App* detach = command->add_subcommand("detach", "Take them away, once the agent has drained");
-  detach->callback([cgroup = add_cgroup(*detach), agents = AgentChoice(*detach)] {
-    if (!sockets::has_ticket_programs(cgroup->as<std::string>())) return;
-    require_drained(control::kMachineStateFolder);
-    std::ranges::for_each(agents.folders(), require_drained);
-    sockets::detach_tickets(cgroup->as<std::string>());
+  CLI::Option* cgroup = add_cgroup(*detach, "Only this folder, and not also that of the setting `cgroup`");
+  detach->callback([cgroup, agents = AgentChoice(*detach)] {
+    detach_tickets(cgroup->as<std::string>(), agents);
+    if (cgroup->count() == 0) detach_tickets(agent::load_settings({}).cgroup, agents);
   });
 });
 

@@ -134,7 +134,12 @@ std::string check_tickets(const std::vector<std::filesystem::path>& folders) {
     if (const std::string refusal = status.value("tickets_refusal", ""); !refusal.empty())
       base::fail("the agent of {} has no tickets: {}", status.value("host", ""), refusal);
   }
-  if (!sockets::has_ticket_programs(cgroup)) base::fail("{} has no programs for tickets", cgroup);
+  if (!sockets::has_ticket_programs(cgroup)) {
+    const std::string mount = base::find_cgroup2_mount().value_or(cgroup);
+    const bool is_elsewhere = cgroup == sockets::kRootCgroup && mount != cgroup;
+    base::fail("{} has no programs for tickets{}", cgroup,
+               is_elsewhere ? fmt::format(". cgroup2 is at {}, so set cgroup to that", mount) : "");
+  }
   return fmt::format("attached to {}", cgroup);
 }
 

@@ -27,6 +27,9 @@ set_target_properties(nearwire_preload PROPERTIES OUTPUT_NAME nearwire LINKER_LA
 # Everything is bound at load, since a first call may come from a signal handler.
 target_link_options(nearwire_preload PRIVATE LINKER:-z,now,-z,nodelete,-z,initfirst,--exclude-libs,ALL,--hash-style=gnu
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
+# Each segment is a mapping, for which every start and every fork pays.
+target_link_options(nearwire_preload PRIVATE LINKER:-z,noseparate-code,-T,${CMAKE_CURRENT_SOURCE_DIR}/library/constants.ld)
+set_property(TARGET nearwire_preload PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/library/constants.ld)
 
 add_executable(nearwire-loader)
 front_part(nearwire-loader loader)
@@ -38,7 +41,7 @@ foreach(way_in nearwire_preload nearwire-loader)
   target_link_libraries(${way_in} PRIVATE nearwire_front nearwire_front_common nearwire_guest gcc)
   target_link_options(${way_in} PRIVATE -nostdlib LINKER:--gc-sections,--sort-section=alignment
                       LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/layout.ld,-T,${CMAKE_CURRENT_SOURCE_DIR}/short_lived.ld)
-  set_property(TARGET ${way_in} PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/layout.ld
+  set_property(TARGET ${way_in} APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/layout.ld
                ${CMAKE_CURRENT_SOURCE_DIR}/short_lived.ld)
   install(TARGETS ${way_in} DESTINATION lib/nearwire)
 endforeach()

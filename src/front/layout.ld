@@ -31,10 +31,11 @@ SECTIONS {
     *(.bss.nearwire_mailbox)
     /* A child reads those of the second line, and finds them mapped since its parent has written the first. */
     *(.bss.*5front*stranger*)
-    *(.bss.*bell_sets* .bss.*9companiesE .bss.*10restartingE .bss.*kept_copies* .bss.*relayed_mappings*
+    *(.bss.*bell_sets* .bss.*9companiesE .bss.*known_entries*
+      .bss.*10restartingE .bss.*kept_copies* .bss.*relayed_mappings*
       .bss.*was_polled_before*)
-    *(.bss.nearwire_entries .bss.*fileless* .bss.*known_queues* .bss.*9held_backE .bss.*9strangersE .bss.*11peers_namesE
-      .bss.*own_levels* .bss.*7actionsE .bss.*poll_memory* .bss.*unknown_users* .bss.*3farE
+    *(.bss.nearwire_entries .bss.*fileless* .bss.*known_queues* .bss.*9held_backE .bss.*9strangersE .bss.*_vmsE
+      .bss.*16peers_namespacesE .bss.*7actionsE .bss.*poll_memory* .bss.*unknown_users* .bss.*3farE
       .bss.*first_path* .bss.*own_path* .bss.*prospects* .bss.*known_code* .bss.*times_ignored* .bss.*_linksE)
     /* Last, so that the memory that is mapped over it splits no mapping in two. */
     *(.bss.*family_page*)

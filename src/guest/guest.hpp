@@ -12,7 +12,8 @@
 namespace nearwire::guest {
 
 // Once in each program, before any other call. Reads NEARWIRE_* settings, and adopts inherited sockets.
-void start(char** environment);
+// `table_size` is that of the kernel's table of descriptors, or 0 if it is not known.
+void start(char** environment, int table_size = 0);
 
 // Whether `dispatch` ever does more with this system call than pass it. Making children is apart, below.
 bool intercepts(long number);

@@ -81,7 +81,7 @@ struct Entry {
 struct Stored {
   struct Firsts firsts;
   __u32 has_firsts;
-  __u64 name, peers_name, bond;
+  __u64 name, peers_name, bond, ended_at;
 };
 
 struct {
@@ -137,13 +137,17 @@ SEC("sockops")
 int nearwire_greet1(struct bpf_sock_ops* event) {
   const __u32 has_dialled = event->op == BPF_SOCK_OPS_ACTIVE_ESTABLISHED_CB;
   const int is_new = has_dialled || event->op == BPF_SOCK_OPS_PASSIVE_ESTABLISHED_CB;
-  if (!is_new && (event->op != BPF_SOCK_OPS_STATE_CB || event->args[1] != BPF_TCP_CLOSE)) return 1;
+  if (!is_new && event->op != BPF_SOCK_OPS_STATE_CB) return 1;
+  const __u32 before = event->args[0], state = event->args[1];
+  if (!is_new && state != BPF_TCP_CLOSE && state != BPF_TCP_CLOSE_WAIT) return 1;
   struct bpf_sock* socket = event->sk;
   if (!socket) return 1;
   const int has_accepted = is_new && !has_dialled;
   struct Stored* stored = has_accepted ? 0 : bpf_sk_storage_get(&nearwire_stored, socket, 0, 0);
   if (!stored && !has_accepted) return 1;
   if (!is_new) {
+    if (before == BPF_TCP_ESTABLISHED) stored->ended_at = bpf_ktime_get_ns();
+    if (state != BPF_TCP_CLOSE) return 1;
     if (stored->has_firsts) bpf_map_delete_elem(&nearwire_ends, &stored->firsts);
     stored->has_firsts = 0;
     return 1;
@@ -164,6 +168,7 @@ int nearwire_greet1(struct bpf_sock_ops* event) {
   stored->firsts = firsts;
   stored->has_firsts = 1;
   stored->bond = bond;
+  stored->ended_at = 0;
   bpf_sock_ops_cb_flags_set(event, event->bpf_sock_ops_cb_flags | BPF_SOCK_OPS_STATE_CB_FLAG);
   enter(&stored->firsts, (struct Entry){.cookie = bpf_get_socket_cookie(event),
                                         .name = stored->name,
@@ -254,6 +259,7 @@ int nearwire_reply1(struct bpf_sockopt* call) {
   if (signs) stored->name = BPF_CORE_READ((struct task_struct*)bpf_get_current_task(), mm, context.ctx_id);
   if (signs || withdraws) sign(call, socket, stored, signs ? stored->name : TICKET_WITHDRAWN, ticket);
   if (!signs && stored->has_firsts && !stored->firsts.has_dialled) ticket->peers_cookie = stored->bond;
+  if (!signs && !withdraws && stored->ended_at) ticket->ended_ago = bpf_ktime_get_ns() - stored->ended_at;
   ticket->name = stored->name;
   ticket->peers_name = stored->peers_name;
   *(volatile __s32*)&call->optlen = sizeof *ticket;

@@ -1,5 +1,6 @@
 #include "trial/replies.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace nearwire::trial {
@@ -8,13 +9,10 @@ void Replies::add(const capture::Transfer& transfer) {
   const sockets::Endpoint& client = transfer.has_dialled ? transfer.flow.local : transfer.flow.remote;
   End& end =
       ends_.try_emplace(transfer.cookie, End{transfer.netns, client, transfer.has_dialled}).first->second;
-  if (transfer.dropped_before != 0) end.asked_at = 0;
-  if (transfer.is_write == transfer.has_dialled) {
-    if (end.asked_at == 0) end.asked_at = transfer.counter;
-  } else if (const uint64_t asked_at = std::exchange(end.asked_at, 0);
-             asked_at != 0 && asked_at < transfer.counter) {
-    end.exchanges.emplace_back(asked_at, transfer.counter);
-  }
+  // A write is recorded once it has returned. By then another thread may have recorded the reply, as in Go.
+  const auto place = std::ranges::upper_bound(end.steps, transfer.counter, {}, &Step::counter);
+  end.steps.insert(
+      place, {transfer.counter, transfer.is_write == transfer.has_dialled, transfer.dropped_before != 0});
 }
 
 // A service's address may be translated on the way, so the two ends are matched by the client's.
@@ -30,9 +28,16 @@ std::map<ino_t, std::vector<double>> Replies::times(const capture::CounterClock&
   for (const auto& [cookie, server] : ends_) {
     if (server.has_dialled) continue;
     const std::vector<const End*>& found = clients[key_of(server)];
-    for (const auto& [asked, answered] : (found.size() == 1 ? *found[0] : server).exchanges)
-      times[server.netns].push_back(static_cast<double>(clock.time_of(answered) - clock.time_of(asked)) /
-                                    1e9);
+    uint64_t asked_at = 0;  // 0 while no reply is awaited
+    for (const Step& step : (found.size() == 1 ? *found[0] : server).steps) {
+      if (step.follows_gap) asked_at = 0;
+      if (step.is_request) {
+        if (asked_at == 0) asked_at = step.counter;
+      } else if (const uint64_t asked = std::exchange(asked_at, 0); asked != 0) {
+        times[server.netns].push_back(
+            static_cast<double>(clock.time_of(step.counter) - clock.time_of(asked)) / 1e9);
+      }
+    }
   }
   return times;
 }

@@ -15,12 +15,16 @@ class Replies {
   [[nodiscard]] std::map<ino_t, std::vector<double>> times(const capture::CounterClock& clock) const;
 
  private:
+  struct Step {
+    uint64_t counter;
+    bool is_request;
+    bool follows_gap;
+  };
   struct End {
     ino_t netns = 0;
     sockets::Endpoint client{};
     bool has_dialled = false;
-    uint64_t asked_at = 0;  // 0 while no reply is awaited
-    std::vector<std::pair<uint64_t, uint64_t>> exchanges{};
+    std::vector<Step> steps{};  // by counter
   };
 
   std::unordered_map<uint64_t, End> ends_;  // by cookie

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "agent/broker/desk_pace.hpp"
 #include "agent/broker/tour.hpp"
 #include "agent/fleet/anchors.hpp"
 #include "agent/local/hearing.hpp"
@@ -45,6 +46,36 @@ TEST(Crowd, ATourPausesAndVisitsEachRemainingEntryOnce) {
   loop.run();
   EXPECT_FALSE(tour.is_under_way());
   for (const auto& [key, count] : visits) ASSERT_EQ(count, 1);
+}
+
+// How many wishes of ten desks each are answered at that time.
+int answer_all(DeskPace& pace, DeskPace::Time now) {
+  int answers = 0;
+  for (; pace.take(now); ++answers) pace.spend(10);
+  return answers;
+}
+
+TEST(Crowd, DesksAreGivenAtThePaceOfTheCores) {
+  using namespace std::chrono_literals;
+  DeskPace pace(8);
+  DeskPace::Time now{1h};
+  ASSERT_TRUE(pace.is_open(now));
+  for (uint64_t name = 0; name < 1000; ++name) pace.add({1, 2, name});
+  EXPECT_FALSE(pace.is_open(now));
+  EXPECT_EQ(answer_all(pace, now), 26);
+  int answers = 0;
+  for (int step = 0; step < 100; ++step) answers += answer_all(pace, now += 10ms);
+  EXPECT_EQ(answers, 100);
+  EXPECT_EQ(answer_all(pace, now + 1h), 26) << "an idle hour earns no more than the first burst";
+}
+
+TEST(Crowd, VmsTakeTurnsAtDesks) {
+  DeskPace pace(2);
+  for (uint64_t name = 0; name < 100; ++name) pace.add({1, 9, name});
+  for (const uint64_t vm : {2, 3}) pace.add({vm, 9, 0});
+  std::vector<uint64_t> served;
+  while (served.size() < 5) served.push_back(pace.take({}).value_or(DeskPace::Key{})[0]);
+  EXPECT_EQ(served, (std::vector<uint64_t>{1, 2, 3, 1, 1}));
 }
 
 // Asio gives a closed descriptor's queued event to the next one that is opened.

@@ -209,6 +209,18 @@ def test_channels_give_way_to_a_program_that_needs_their_address_space(lab, call
     assert program.finish() == "allocated\n"
 
 
+def test_a_channel_gives_way_while_its_peer_is_in_a_run(lab):
+    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    until_on_rings = """
+segments = lambda: connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
+before = None
+while before != (before := segments()):
+    for _ in range(20): exchange()
+with open"""
+    source = AT_ITS_LIMIT.replace("\nwith open", until_on_rings)
+    assert lab.start("vm0", PYTHON, "-c", source, lab.addr("vm1"), "brk").finish() == "allocated\n"
+
+
 def test_channels_leave_most_of_what_a_program_has_not_used_of_its_limit(lab):
     lab.start("vm1", PYTHON, "-c", BURSTS).wait_for_output("listening")
     large = f"import mmap; unused = mmap.mmap(-1, {256 * MIB}); print('large', flush=True); input()"

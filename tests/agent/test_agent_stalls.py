@@ -10,6 +10,7 @@ import re
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
@@ -266,6 +267,44 @@ def kill_worker(agent):
     worker = agent.status()["worker_pid"]
     os.kill(worker, signal.SIGKILL)
     wait_until(lambda: agent.status()["worker_pid"] != worker, "another worker")
+
+
+@contextlib.contextmanager
+def starved(pid):
+    """Its main thread shares the least quota of CPU time with programs that spin."""
+    is_v1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
+    parent = Path("/sys/fs/cgroup/cpu" if is_v1 else "/sys/fs/cgroup")
+    group = parent / f"nearwire-starved-{pid}"
+    quota = group / ("cpu.cfs_quota_us" if is_v1 else "cpu.max")
+    members = "tasks" if is_v1 else "cgroup.procs"
+    group.mkdir()
+    spinners = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(4)]
+    try:
+        if not quota.exists():
+            pytest.skip("cgroups have no CPU controller")
+        if is_v1:
+            (group / "cpu.cfs_period_us").write_text("1000000")
+        quota.write_text("1000" if is_v1 else "1000 1000000")
+        for each in [*(spinner.pid for spinner in spinners), pid]:
+            (group / members).write_text(str(each))
+        yield
+    finally:
+        for spinner in spinners:
+            spinner.kill()
+        for each in (group / members).read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                (parent / members).write_text(each)
+        for spinner in spinners:
+            spinner.wait()
+        group.rmdir()
+
+
+def test_a_worker_that_only_waits_for_a_core_is_not_replaced(folder):
+    with LoneAgent(folder) as agent:
+        worker = agent.status()["worker_pid"]
+        with starved(worker):
+            time.sleep(6)
+        assert agent.status()["worker_pid"] == worker
 
 
 def test_a_full_store_still_takes_changes(folder):

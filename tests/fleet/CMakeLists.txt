@@ -15,7 +15,7 @@ endforeach()
 # The tests that have more than eight hosts, once more with agents that follow addresses.
 add_test(NAME fleet_following_protocol
          COMMAND fleet_test --gtest_random_seed=1
-                 --gtest_filter=Alarms.*:Observers.*:SharedLinks.*:PartialCut.*:LargeFleet.*:Stalls.*:SecondFault.*:Sizes/Fleet.*/2)
+                 --gtest_filter=Alarms.*:Observers.*:SharedLinks.*:PartialCut.*:LargeFleet.*:Stalls.*:SecondFault.*:Schedules.*Replays*:Sizes/Fleet.*/2)
 set_tests_properties(fleet_following_protocol PROPERTIES TIMEOUT 900 ENVIRONMENT FLEET_FOLLOWS=1)
 
 add_executable(fleet_schedules schedules.cpp)

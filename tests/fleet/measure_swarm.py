@@ -1,20 +1,22 @@
 """Prints how up to 1,000 real agents form a fleet and take faults: measure_swarm.py HOSTS [SETTING...].
 
-Each agent has a namespace of its own behind one router, and no VM. A lab has VMs, but 256 hosts at most.
+Each agent has a namespace of its own behind one router, and no VM. A lab has VMs, but 256 hosts a machine.
 Run it as root, with tests/support in PYTHONPATH.
 """
 
 import ipaddress
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -24,8 +26,11 @@ from crowd import ip
 from harness import NEARWIRE, Process, raise_descriptor_limit
 from measure_agents import print_cost
 
-# Without ARP, whose table all namespaces share.
+# All namespaces share one table of neighbours, and its lock. Even with ARP off, each peer on a link would
+# take an entry there. So each end of a link has one permanent neighbour.
 LINK = "address 02:00:00:00:00:01 arp off addrgenmode none"
+NEIGHBOUR = "lladdr 02:00:00:00:00:01 nud permanent"
+GATEWAY = "10.4.0.1"
 WITH_OWN_STORE_AND_LOG = """
 mkdir -p /run/nearwire
 mount -t tmpfs -o mode=755 tmpfs /run/nearwire
@@ -63,9 +68,11 @@ def main(hosts, more_settings, folder, stack):
         command = [NEARWIRE, "agent", "--state-dir", folder / str(host), *options]
         agent, netns = in_new_namespace(*logged, *command)
         ip(wires, f"link add h{host} type veth peer eth0 netns {agent.pid}", f"link set h{host} {LINK}",
-           f"link set h{host} up", f"route add {address_of(host)} dev h{host}")
+           f"link set h{host} up", f"route add {address_of(host)} dev h{host}",
+           f"neighbour add {address_of(host)} dev h{host} {NEIGHBOUR}")
         ip(netns, f"link set eth0 {LINK}", "link set eth0 up", "link set lo up",
-           f"address add {address_of(host)}/16 dev eth0")
+           f"address add {address_of(host)} dev eth0", f"neighbour add {GATEWAY} dev eth0 {NEIGHBOUR}",
+           f"route add default via {GATEWAY} dev eth0 onlink")
         stack.enter_context(open(netns))  # so that its link and counters outlive the agent
         return agent
 
@@ -132,6 +139,10 @@ def main(hosts, more_settings, folder, stack):
         events = [(host, json.loads(line)) for host, line in lines if "host_silent" in line]
         return [(host, one["peer"], datetime.fromisoformat(one["time"]).timestamp()) for host, one in events]
 
+    def print_events():
+        logs = [log.read_text() for log in folder.glob("*.log")]
+        print("Logged:", dict(Counter(re.findall(r'"event":"(\w+)"', "".join(logs)))), flush=True)
+
     def crash_the_last():
         last, lost = hosts - 1, f"{address_of(hosts - 1)}:7946"
         began = time.time()
@@ -149,6 +160,12 @@ def main(hosts, more_settings, folder, stack):
     subprocess.run(["nsenter", f"--net={wires}", "sysctl", "-q", "net.ipv4.ip_forward=1"], check=True)
     with ThreadPoolExecutor(8) as pool:
         agents = list(pool.map(plug_in, range(hosts)))
+    # Starting agents take precedence, and would keep this program from starting the rest.
+    os.nice(-20)
+    with suppress(OSError):
+        os.setsid()
+        Path("/proc/self/autogroup").write_text("-20")
+    stack.callback(print_events)
     workers = await_fleet("A cold start", lambda: [print(file=agent.stdin, flush=True) for agent in agents])
     print_cost("Idle", workers, lambda: time.sleep(2))
     workers = await_fleet("All restart", lambda: [os.kill(worker, signal.SIGKILL) for worker in workers])

@@ -83,6 +83,25 @@ TEST_F(Overloads, ARacksDeathThatCausesOneGivesItsErrors) {
   expect_calm();
 }
 
+// A known fault: see journal/a-thousand-agents.md.
+TEST_F(Overloads, OneRackThatKeepsStallingOverloadsTheOthersAndHoldsUpTheirErrors) {
+  fleet.racks = {};
+  fleet.cut = [this](size_t from, size_t to) {
+    const size_t stalling = std::min(from, to);
+    return stalling < kRack && (fleet.now + 40ms * static_cast<int>(stalling)) % 900ms < 600ms;
+  };
+  fleet.run(5s);
+  EXPECT_GT(count_agents(&Node::is_overloaded), kRack);
+  fleet.crash_host(kHosts - 1);
+  fleet.run(kErrorDue + 1s);
+  const size_t late = wrong_sockets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  fleet.cut = nullptr;
+  fleet.run(kLongestQueue);
+  EXPECT_EQ(count_agents(&Node::is_overloaded), 0);
+  EXPECT_EQ(wrong_sockets(), 0);
+}
+
 TEST_F(Overloads, LinksTooSlowForAnIdleFleetCostNoConnectionNorAnAnnouncedPause) {
   constexpr size_t kPaused = 33;
   fleet.machines[kPaused].agent->announce_pause(1min, fleet.now);

@@ -20,10 +20,10 @@ constexpr Time kAftermath = 5s;
 
 class Schedule {
  public:
-  Schedule(size_t hosts, uint64_t seed)
+  Schedule(size_t hosts, uint64_t seed, uint64_t replay)
       : hosts_(hosts),
         random_(seed),
-        fleet_(hosts, kVmsPerHost, random_(), {.clocks_differ = true, .note_condemned = false}) {}
+        fleet_(hosts, kVmsPerHost, random_() + replay, {.clocks_differ = true, .note_condemned = false}) {}
 
   Played play(Repertoire repertoire) {
     for (size_t chosen = 0; chosen < kCast; ++chosen) cast_.push_back(below(hosts_));
@@ -374,8 +374,8 @@ class Schedule {
 
 }  // namespace
 
-Played play_schedule(size_t hosts, uint64_t seed, Repertoire repertoire) {
-  return Schedule(hosts, seed).play(repertoire);
+Played play_schedule(size_t hosts, uint64_t seed, Repertoire repertoire, uint64_t replay) {
+  return Schedule(hosts, seed, replay).play(repertoire);
 }
 
 }  // namespace nearwire::fleet

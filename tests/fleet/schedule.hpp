@@ -15,7 +15,8 @@ enum class Repertoire {
   kLives,  // also the awkward ways in which VMs start, stop and move
 };
 
-// The same seed gives the same run.
-Played play_schedule(size_t hosts, uint64_t seed, Repertoire repertoire = Repertoire::kFaults);
+// The same seed gives the same faults. Each `replay` of them has losses and clocks of its own.
+Played play_schedule(size_t hosts, uint64_t seed, Repertoire repertoire = Repertoire::kFaults,
+                     uint64_t replay = 0);
 
 }  // namespace nearwire::fleet

@@ -1,5 +1,5 @@
-// Plays random schedules of faults: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]]. It prints
-// each that breaks a promise, with its seed, and exits with 1 if there was one.
+// Plays random schedules of faults: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS [REPLAYS]]].
+// It prints each that breaks a promise, with its seed, and exits with 1 if there was one.
 #include <fmt/format.h>
 
 #include <atomic>
@@ -20,21 +20,25 @@ int main(int argc, char** argv) {
   const uint64_t first = number(3, std::random_device()());
   if (hosts < 2 || hosts > 5000 || count == 0) {
     fmt::print(stderr,
-               "usage: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]], with 2 to 5000 hosts\n");
+               "usage: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS [REPLAYS]]], with 2 to "
+               "5000 hosts\n");
     return 2;
   }
-  std::atomic<uint64_t> next = first;
+  const uint64_t plays = 1 + number(5, 0);
+  std::atomic<uint64_t> next = 0;
   std::mutex mutex;
   Findings all;
   size_t broken = 0;
   const auto work = [&] {
-    for (uint64_t seed = next++; seed < first + count; seed = next++) {
-      const Played played = play_schedule(hosts, seed, with_lives ? Repertoire::kLives : Repertoire::kFaults);
+    for (uint64_t turn = next++; turn < count * plays; turn = next++) {
+      const uint64_t seed = first + turn / plays;
+      const Played played =
+          play_schedule(hosts, seed, with_lives ? Repertoire::kLives : Repertoire::kFaults, turn % plays);
       const std::lock_guard lock(mutex);
       all.add(played.findings);
       if (played.findings.clean()) continue;
       ++broken;
-      fmt::print("seed {}\n{}{}\n", seed, played.story, played.findings.breaches());
+      fmt::print("seed {}, replay {}\n{}{}\n", seed, turn % plays, played.story, played.findings.breaches());
       std::fflush(stdout);
     }
   };
@@ -49,8 +53,8 @@ int main(int argc, char** argv) {
       "fault.\n"
       "{} were rightly reset in a partition, and {} rightly kept. {} had a dead peer that no agent "
       "remembered.\n",
-      count, hosts, first, broken, all.false_resets.size(), all.missed_deaths.size(), all.late_errors.size(),
-      all.deaths_heard, all.slowest.count(), all.excused_as_late, all.partition_resets, all.kept,
-      all.forgotten);
+      count * plays, hosts, first, broken, all.false_resets.size(), all.missed_deaths.size(),
+      all.late_errors.size(), all.deaths_heard, all.slowest.count(), all.excused_as_late,
+      all.partition_resets, all.kept, all.forgotten);
   return broken == 0 ? 0 : 1;
 }

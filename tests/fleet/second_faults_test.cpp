@@ -369,6 +369,31 @@ TEST(Schedules, WithAPartnerThatArrivesAsANextOwnerIsCutOffKeepTheirPromises) {
   EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
 }
 
+// The causes are in journal/keepers.md.
+TEST(Schedules, ThatOnceBrokeAPromiseInManyReplaysKeepItInAll) {
+  for (const auto& [hosts, seed] : {std::pair(3, 5559),
+                                    {3, 6330},
+                                    {3, 102499},
+                                    {3, 103510},
+                                    {3, 110746},
+                                    {24, 1179},
+                                    {24, 1354},
+                                    {24, 1705}}) {
+    for (int replay = 0; replay < 8; ++replay) {
+      const Played played = play_schedule(hosts, seed, Repertoire::kLives, replay);
+      EXPECT_TRUE(played.findings.clean()) << "seed " << seed << ", replay " << replay << '\n'
+                                           << played.story << played.findings.breaches();
+    }
+  }
+}
+
+// Expected failures: see journal/keepers.md.
+TEST(Schedules, SomeWithAnUnannouncedVmOrAnAgentThatLostItsFilesStillBreakAPromise) {
+  for (const int seed : {115176, 129472, 505594, 509231})
+    EXPECT_EQ(play_schedule(3, seed, Repertoire::kLives).findings.false_resets.size(), 1) << seed;
+  EXPECT_FALSE(play_schedule(3, 105818, Repertoire::kLives).findings.missed_deaths.empty());
+}
+
 TEST(Schedules, WithAwkwardLivesKeepEveryPromise) {
   for (const auto& [hosts, count] : {std::pair(16, 20), std::pair(3, 300)}) {
     for (int seed = 1; seed <= count; ++seed) {

@@ -125,7 +125,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
       if (vm.departed) node.depart(runs[vm.run].resident, local);
     }
     suspect(host, node.unsettled_addresses(local));
-    for (const AddressRecord& record : node.departures()) {
+    for (const AddressRecord& record : node.directory().departures()) {
       if (!machine.vms.contains(record.key)) node.process_ended(record, local);
     }
   });

@@ -124,7 +124,8 @@ def test_a_full_channel_gets_another(lab):
     client = Client(lab)
     client.use_new_pool(900)
     wait_until(lambda: client.order("answer = sum(ask(each, 2) for each in pool)") == 0, "rings for all")
-    assert status_of(lab)["channels"] == 3
+    status = status_of(lab)
+    assert status["channels"] == 3, status
 
 
 def test_new_connections_need_no_agent(lab):

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -192,6 +193,17 @@ def test_a_worker_that_changes_its_rights_leaves_its_siblings(lab, change):
     wait_until(lambda: services.segments() == 0 and not set(leaver.desks()) & set(sibling.desks()), "parting")
 
 
+@pytest.mark.parametrize("change", CHANGES)
+def test_wide_families_admit_all_but_another_user_or_group(make_lab, change):
+    lab = make_lab(1, 2, up_args=["--set", "wide_families=true"])
+    services = Services(lab, workers=1)
+    one, other = (services.add_server(CHANGES[change]) for _ in range(2))
+    services.await_rings()
+    assert one.desks() and set(one.desks()) == set(other.desks())
+    if change in ("user", "group"):
+        assert not set(one.desks()) & set(services.servers[PORT + 1].desks())
+
+
 def test_mlockall_gives_no_pages_to_a_shared_pool(lab):
     services = Services(lab)
     *_, last = services.servers.values()
@@ -208,3 +220,48 @@ def test_each_epoll_thread_has_a_desk(lab):
     # A connection that has waited in vain for its thread's desk uses the first one.
     wait_until(lambda: services.segments() == 0 and len(server.desks()) > 1, "rings, and the desk")
     assert len(server.desks()) == 2 and len(services.channels()) == 1
+
+
+# Each process writes once, which begins its session.
+CROWD = """
+import os, signal, socket
+listener = socket.create_server(("127.0.0.1", 0), backlog=64)
+address = listener.getsockname()
+for _ in range(63):
+    if os.fork() == 0:
+        break
+connection = socket.create_connection(address)
+connection.send(b"x")
+signal.pause()
+"""
+
+
+def test_in_a_crowd_only_busy_processes_get_rings(make_lab):
+    lab = make_lab(1, 18)
+    log = lab.state_folder("host0").parents[1] / "logs" / "host0.log"
+    crowd = [lab.start(f"vm{index}", PYTHON, "-c", CROWD) for index in range(2, 18)]
+    wait_until(lambda: "crowd_began" in log.read_text(), "the crowd", timeout=120)
+
+    def new_pair(port):
+        return Worker(lab, "vm0", f"serve({port})"), Worker(lab, "vm1")
+
+    def ask(client, port):
+        return client.order(f"ask({lab.addr('vm0')!r}, [{port}])")
+
+    def keep_busy(client):
+        """No call waits for an answer, so even a slow machine makes them fast enough."""
+        client.order(f"sum(pool[{PORT}].send(bytes(100)) for _ in range(5000))")
+        assert client.order(f"len(pool[{PORT}].recv(500_000, socket.MSG_WAITALL))") == 500_000
+
+    # Their 400 calls are too few, however soon they are made.
+    server, client = new_pair(PORT)
+    assert [ask(client, PORT) for _ in range(10)] == [40] * 10
+    assert not server.desks() and not client.desks()
+    wait_until(lambda: keep_busy(client) or ask(client, PORT) == 0, "rings for busy processes")
+
+    for each in crowd:
+        each.kill_group()
+    wait_until(lambda: "crowd_ended" in log.read_text(), "the end of the crowd")
+    server, client = new_pair(PORT + 1)
+    ask(client, PORT + 1)
+    wait_until(lambda: time.sleep(0.2) or ask(client, PORT + 1) == 0, "rings for quiet processes")

@@ -83,6 +83,7 @@ def test_the_stream_is_whole_and_stays_on_rings(make_lab, start, tmp_path, vm, s
         sent = talk(1000, 300)
     sent = joined(sent, talk(200_000, 6))
     assert finish(capture) == (sum(map(len, sent)), 0)
+    assert len(capture.output().splitlines()) == 2
     file = tmp_path / "file"
     assert file.read_bytes()[:4] == b"\n\r\r\n" and file.stat().st_mode & 0o077 == 0
     assert followed(file) == sent

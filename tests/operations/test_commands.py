@@ -34,6 +34,23 @@ def test_vm_add_finds_addresses_takes_prefixes_and_warns_of_a_wrong_one(agent):
     assert "does not have the address 10.0.0.11. It has: 10.0.0.1, fd00::1" in warning
 
 
+def test_tenant_refuses_a_subject_that_nothing_can_match(agent):
+    for subject, error in (
+        ("db", "none of vm/NAME"),
+        ("container/db ", "a space at one end"),
+        ("container//db", "without the /"),
+        ("id/f9c2bd37933f", "all 64 digits"),
+    ):
+        refused = agent.cli("tenant", "set", subject, "red", check=False)
+        assert refused.returncode == 1 and error in refused.stderr
+    subjects = ["container/shop/db", "id//run/containerd/runc/default:db", "id/" + "f" * 64]
+    for subject in subjects:
+        agent.cli("tenant", "set", subject, "red")
+    assert [each["subject"] for each in json.loads(agent.cli("tenant", "list", "--json").stdout)] == subjects
+    assert agent.cli("tenant", "unset", subjects[0]).stderr == ""
+    assert "had no declaration" in agent.cli("tenant", "unset", subjects[0]).stderr
+
+
 def test_port_ranges_are_taken_and_shown_as_ranges(agent):
     agent.cli("agent", "tcp", "--port", "9000-9002,23")
     agent.cli("agent", "tcp", "--port", "9001", "--undo")

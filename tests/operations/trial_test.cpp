@@ -74,5 +74,23 @@ TEST(Trial, TakesTheClientsViewOfAReplyWhereThereIsOne) {
   EXPECT_EQ(replies.times(clock), (std::map<ino_t, std::vector<double>>{{2, seconds(1000, 9000)}}));
 }
 
+TEST(Trial, AReplyThatIsRecordedBeforeItsRequestDoesNotCountThePauseAfterIt) {
+  const sockets::Flow dialled{sockets::Endpoint::parse("10.0.0.1:5000"),
+                              sockets::Endpoint::parse("10.0.0.2:80")};
+  capture::CounterClock clock;
+  const uint64_t now = __builtin_ia32_rdtsc();
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  clock.calibrate();
+  const auto seconds = [&](uint64_t from, uint64_t to) {
+    return static_cast<double>(clock.time_of(now + to) - clock.time_of(now + from)) / 1e9;
+  };
+  Replies replies;
+  replies.add({now + 1500, 2, 20, {dialled.remote, dialled.local}, false, false, 0, 1, ""});
+  for (const auto& [at, is_write] :
+       {std::pair{2000U, false}, {1000U, true}, {900'000U, true}, {903'000U, false}})
+    replies.add({now + at, 1, 10, dialled, is_write, true, 0, 1, ""});
+  EXPECT_EQ(replies.times(clock).at(2), (std::vector{seconds(1000, 2000), seconds(900'000, 903'000)}));
+}
+
 }  // namespace
 }  // namespace nearwire::trial

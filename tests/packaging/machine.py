@@ -70,6 +70,9 @@ class Machine:
         clean = ["env", "-i", "PATH=/usr/local/bin:/usr/sbin:/usr/bin"]
         return ["nsenter", f"--target={self._init}", "--all", *clean, *command]
 
+    def from_outside(self, path):
+        return f"/proc/{self._init}/root{path}"
+
     def shell(self, script, check=True):
         return run(*self.inside("sh", "-ec", script), check=check)
 

@@ -89,6 +89,19 @@ def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_c
     client.finish()
 
 
+def test_a_removal_detaches_the_programs_for_tickets_from_the_configured_cgroup(machine):
+    def programs():
+        return run("bpftool", "cgroup", "show", machine.from_outside(cgroup)).stdout.count("nearwire_")
+
+    machine.shell(INSTALL)
+    cgroup = machine.shell("findmnt --noheadings --types cgroup2 --output TARGET").stdout.split()[0] + "/vms"
+    machine.shell(f"mkdir {cgroup}; sed -i '1i cgroup = \"{cgroup}\"' /etc/nearwire/agent.toml")
+    machine.shell("systemctl reload nearwire")
+    assert programs() == 2
+    machine.shell("apt-get remove --yes nearwire")
+    assert programs() == 0
+
+
 def test_a_service_that_starts_during_a_removal_does_not_bring_the_agent_back(machine):
     machine.shell(INSTALL)
     unit = "[Unit]\nStartLimitIntervalSec=0\n[Service]\nType=oneshot\nExecStart=/bin/true\n"

@@ -67,7 +67,7 @@ TEST(Planner, ALightLoadSharesOneCore) {
 
 TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.6, 5, 5}, {7.5, 8, 1}, {1.3, 3, 1}}) {
+  for (const auto& [load, cores, each] : {std::tuple{3.9, 7, 7}, {7.5, 8, 1}, {1.3, 3, 1}}) {
     machine.set_load(load, 40, 65e-6);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
@@ -77,11 +77,25 @@ TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
 
 TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.7, 5, 5}, {7.5, 8, 1}, {1.9, 3, 3}}) {
+  for (const auto& [load, cores, each] : {std::tuple{3.7, 7, 7}, {7.5, 8, 1}, {1.4, 3, 3}}) {
     machine.set_load(load, 440, 45e-6);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
     for (const Dweller& dweller : machine.dwellers) ASSERT_EQ(dweller.home.size(), each);
+  }
+}
+
+// A deploy's bursts would otherwise queue there, beside idle cores.
+TEST(Planner, ACrowdLeavesItsHomeHalfIdleIfTheHostHasTheCores) {
+  for (const uint32_t cores : {8, 32}) {
+    Machine machine(cores);
+    for (const double load : {1.2, 1.8, 2.7, 3.4, 2.2}) {
+      machine.set_load(load, 440, 50e-6);
+      machine.plan(kUntilSettled);
+      const auto width = static_cast<double>(machine.homes().size());
+      EXPECT_LT(load / width, 0.5) << load << " on " << cores << " cores";
+      EXPECT_GT(load / width, 0.35) << load << " on " << cores << " cores";
+    }
   }
 }
 
@@ -257,6 +271,17 @@ TEST(Planner, AThreadedMeshGetsRoomierHomesUnlessItComputes) {
     machine.plan(2);
     EXPECT_EQ(machine.homes().size(), cores);
     EXPECT_FALSE(machine.planner.is_overfull());
+  }
+}
+
+TEST(Planner, ThreadsKeepSingleCoresAmongLoopsThatShareUntilTheyHaveLittleWork) {
+  Machine machine(8);
+  machine.set_load(3.6, 40, 170e-6);
+  for (const auto& [threaded, each] : {std::pair{24, 1}, {16, 1}, {24, 1}, {16, 1}, {8, 7}}) {
+    for (int index = 0; index < 40; ++index) machine.dwellers[index].is_threaded = index < threaded;
+    machine.plan();
+    for (int index = 0; index < 40; ++index)
+      EXPECT_EQ(machine.dwellers[index].home.size(), index < threaded ? each : 7);
   }
 }
 

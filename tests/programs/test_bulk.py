@@ -54,6 +54,7 @@ def test_a_large_file_takes_tcp_only_beside_another(lab, folder):
     wait_until(lambda: after_sending(1) and lab.totals()["shm_bytes"] > 3_000_000, "files on a ring")
     assert "spliced" not in after_sending(1)
     wait_until(lambda: "spliced" in after_sending(2), "the second connection to take TCP")
+    wait_until(lambda: after_sending(1).count("spliced") >= 2, "the first connection to take TCP too")
     writer.stdin.close()
     reader.finish()
 

@@ -5,7 +5,7 @@ import json
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -48,7 +48,8 @@ class Lab:
 
 
 @contextmanager
-def joined_lab(given: argparse.Namespace, size: int, hosts: int, vms: int, turn: int = 0) -> Iterator[Lab]:
+def joined_lab(given: argparse.Namespace, size: int, hosts: int, vms: int, turn: int = 0,
+               options: Sequence[str] = ()) -> Iterator[Lab]:
     """Joins the machines in fleets of `size`. Each turn has its own key and port, as labs may overlap."""
     command = given.prefix / "bin/nearwire"
     fleet, place = divmod(given.machine, size)
@@ -57,7 +58,8 @@ def joined_lab(given: argparse.Namespace, size: int, hosts: int, vms: int, turn:
         key.flush()
         subprocess.run([command, "lab", "up", f"--hosts={hosts}", f"--vms={vms}", f"--mtu={given.mtu}",
                         "--machines", ",".join(given.machines[fleet * size:][:size]), f"--machine={place}",
-                        f"--key-file={key.name}", f"--vxlan-port={VXLAN_PORT + turn}"],
+                        f"--key-file={key.name}", f"--vxlan-port={VXLAN_PORT + turn}",
+                        *options],
                        check=True, stdout=subprocess.DEVNULL)
     try:
         yield Lab(given.prefix)

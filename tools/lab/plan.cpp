@@ -69,8 +69,9 @@ void Plan::check() const {
               65000);  // IPv6 needs the least, and VXLAN's headers must fit beyond the most
   check_range("--vxlan-port", vxlan_port, 1, 65535);
   check_range("--machine", machine, 0, std::max(1, static_cast<int>(machines.size())) - 1);
-  if (fleet_hosts() > kMostHosts)
-    base::fail("{} hosts are too many for one fleet of labs: {} at most", fleet_hosts(), kMostHosts);
+  // Each host has a neighbour entry for every other.
+  if (const int most = kMostHosts * kMostHosts / hosts; fleet_hosts() > most)
+    base::fail("{} hosts are too many for one fleet of such labs: {} at most", fleet_hosts(), most);
   if (const int64_t all = int64_t{fleet_hosts()} * vms; all > kMostVms) {
     base::fail("{} VMs are too many: there are addresses for {}", all, kMostVms);
   }

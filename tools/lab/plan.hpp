@@ -9,7 +9,7 @@
 
 namespace nearwire::lab {
 
-inline constexpr int kMostHosts = 256;       // in a fleet: each has a neighbour entry for every other
+inline constexpr int kMostHosts = 256;       // on a machine, and fewer in a larger fleet: see Plan::check
 inline constexpr int kMostVmsOnHost = 1000;  // a bridge has 1,023 ports
 inline constexpr int kMostVms = 64000;       // what 10.1.0.0/16 holds at 250 to a /24
 

@@ -2,5 +2,5 @@ apiVersion: v2
 name: nearwire
 description: Carries TCP connections between pods on one node through shared memory
 type: application
-version: 0.5.0
-appVersion: 0.5.0
+version: 0.6.0
+appVersion: 0.6.0

@@ -98,10 +98,18 @@ void Registry::restore(const Records& stored) {
   }
   for (const VmRecord& record : stored.vms)
     restore(record, record.departed ? State::kDepartedEarlier : State::kRecovering);
+  std::map<ino_t, pid_t> pids;
+  for (const auto& [id, vm] : vms_) {
+    if (vm->netns) pids.emplace(vm->netns->inode, vm->spec.pid);
+  }
+  const std::function<void()> warn_earlier = with_.earlier_crash_notice(std::move(pids));
+  warn_earlier();  // before the monitor has any partner to reset
   to_local::Recover recovery;
   for (const auto& [name, vm] : members_) {
     vm->admission = ++numbers_;
-    with_.crashes.restore(monitored(*vm), vm->is_away(), fleet::Time(vm->restore_due_ms));
+    fleet::MonitoredVm watched = monitored(*vm);
+    watched.warn_partners = [own = watched.warn_partners, warn_earlier] { own(), warn_earlier(); };
+    with_.crashes.restore(watched, vm->is_away(), fleet::Time(vm->restore_due_ms));
     if (vm->is_here()) recovery.vms.emplace(vm->id, begin_search(*vm));
   }
   last_restored_ = numbers_;

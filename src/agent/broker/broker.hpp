@@ -17,6 +17,7 @@ struct Broker {
     LeaseSigner signer;
     std::chrono::seconds probe_interval;
     std::function<void()> changed;  // see Registry
+    Registry::NoticeMaker earlier_crash_notice;
   };
 
   explicit Broker(Surroundings surroundings) : with(std::move(surroundings)) {}
@@ -27,8 +28,8 @@ struct Broker {
   AddressBook addresses;
   Parties parties{with.rota.loop(), with.local,          with.quotas, with.totals,
                   addresses,        with.probe_interval, with.signer};
-  Registry registry{
-      {with.rota, with.local, with.quotas, with.records, addresses, parties, with.crashes, with.changed}};
+  Registry registry{{with.rota, with.local, with.quotas, with.records, addresses, parties, with.crashes,
+                     with.changed, with.earlier_crash_notice}};
 };
 
 }  // namespace nearwire::agent

@@ -19,20 +19,11 @@ void join_family(Party& party, std::string kin) {
 
 }  // namespace
 
-double Meetings::pace_of_this_host() {
-  constexpr int kForEachCore = 125;  // about a sixteenth of its time
+int Meetings::cores_of_this_host() {
   cpu_set_t cores;
   CPU_ZERO(&cores);
   sched_getaffinity(0, sizeof cores, &cores);
-  return kForEachCore * std::max(CPU_COUNT(&cores), 2);
-}
-
-bool Meetings::has_allowance() {
-  constexpr double kAtOnce = 256;
-  const Clock::time_point now = Clock::now();
-  const std::chrono::duration<double> elapsed = now - std::exchange(counted_at_, now);
-  allowance_ = std::min(allowance_ + elapsed.count() * desks_per_second_, kAtOnce);
-  return allowance_ > 0;
+  return CPU_COUNT(&cores);
 }
 
 Party* Meetings::find_named(const Party& asker, uint64_t name) const {
@@ -41,27 +32,24 @@ Party* Meetings::find_named(const Party& asker, uint64_t name) const {
 }
 
 void Meetings::answer(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
-  if (postponed_.empty() && has_allowance()) return introduce(asker, lane, other, netns);
-  const bool was_empty = postponed_.empty();
-  postponed_.insert({asker.vm.netns_cookie, netns, asker.name});
+  if (pace_.is_open(Clock::now())) return introduce(asker, lane, other, netns);
+  const bool was_empty = pace_.is_empty();
+  pace_.add({asker.vm.netns_cookie, netns, asker.name});
   if (was_empty) answer_postponed();
 }
 
 // A wish may have ended, or may name another process by now. Its guest then asks again.
 void Meetings::answer_postponed() {
-  while (!postponed_.empty() && has_allowance()) {
-    const auto next = postponed_.upper_bound({last_served_, UINT64_MAX, UINT64_MAX});
-    const Key key = postponed_.extract(next != postponed_.end() ? next : postponed_.begin()).value();
-    last_served_ = key[0];
-    const auto wish = wishes_.find(key);
+  while (const auto key = pace_.take(Clock::now())) {
+    const auto wish = wishes_.find(*key);
     const auto asker =
         wish != wishes_.end() && wish->second.is_answered ? wish->second.party.lock() : nullptr;
     if (Party* const other = asker ? find_named(*asker, wish->second.name) : nullptr)
-      introduce(*asker, wish->second.lane, *other, key[1]);
+      introduce(*asker, wish->second.lane, *other, (*key)[1]);
   }
-  if (postponed_.empty()) return;
-  pace_.expires_after(std::chrono::milliseconds(10));
-  pace_.async_wait([this](std::error_code cancelled) {
+  if (pace_.is_empty()) return;
+  next_answer_.expires_after(std::chrono::milliseconds(10));
+  next_answer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled) answer_postponed();
   });
 }
@@ -79,8 +67,7 @@ void Meetings::hear(Party& party, const to_broker::AskedToMeet& asked) {
   party.asked_at = Clock::now();
   Wish* const wish = note_wish(party, message);
   Party* const other = find_named(party, message.name);
-  if (other != nullptr && (channels_.are_acquainted(party, *other) ||
-                           wishes_.contains({other->vm.netns_cookie, party.vm.netns_cookie, other->name}))) {
+  if (other != nullptr && (channels_.are_acquainted(party, *other) || has_wish(*other, party.vm))) {
     if (wish != nullptr) wish->is_answered = true;
     answer(party, message.lane, *other, message.netns);
   } else if (wish == nullptr) {
@@ -133,6 +120,24 @@ void Meetings::note_helpers(Vm* vm) {
       [this](const HeldChannel& each) { return each.is_claimed() && has_helpers(each.vm(0), each.vm(1)); });
 }
 
+// When a whole host starts, the first to ask are no busier than the rest.
+void Meetings::start_afresh() {
+  pace_.clear();
+  for (auto& [key, wish] : wishes_) wish.party.reset();
+  const auto has_just_asked = [since = Clock::now() - kPatience](const HeldChannel::End& end) {
+    return end.party->asked_at > since;
+  };
+  channels_.seal_if([&](const HeldChannel& each) {
+    return each.is_claimed() && std::ranges::all_of(each.ends(), has_just_asked);
+  });
+  for (const auto& [name, party] : by_name_) party->asked_at = {};
+}
+
+bool Meetings::has_wish(const Party& party, const Vm& other) const {
+  const auto found = wishes_.find({party.vm.netns_cookie, other.netns_cookie, party.name});
+  return found != wishes_.end() && !found->second.party.expired();
+}
+
 void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
   const int64_t desks_before = channels_.desks_given();
   const bool is_allowed = netns == other.vm.netns_cookie && asker.vm.spec.tenant == other.vm.spec.tenant &&
@@ -147,7 +152,7 @@ void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t net
     bring_siblings(asker, other);
     bring_siblings(other, asker);
   }
-  allowance_ -= static_cast<double>(channels_.desks_given() - desks_before);
+  pace_.spend(channels_.desks_given() - desks_before);
 }
 
 // They have named other processes of that VM, which are likely to be of the same family.

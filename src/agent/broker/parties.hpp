@@ -32,6 +32,7 @@ class Parties {
   void hear(const to_broker::AskedToMeet& message, Party& party) { meetings_.hear(party, message); }
   void hear(const to_broker::HelpersFound& /*message*/, Vm& vm) { meetings_.note_helpers(&vm); }
   void hear(const to_broker::HostsHelpersFound& /*message*/) { meetings_.note_helpers(nullptr); }
+  void hear(const to_broker::CrowdBegan& /*message*/) { meetings_.start_afresh(); }
   void hear(const to_broker::PortsKept& /*message*/) { seal_forbidden(); }
   void hear(const to_broker::Ended& message, Party& party);
   void hear(to_broker::Found message);

@@ -23,6 +23,9 @@ class Registry {
   using Exit = fleet::Exit;
   using Members = std::map<std::string, Vm*>;
 
+  // See local/crashed_channels.hpp.
+  using NoticeMaker = std::function<std::function<void()>(std::map<ino_t, pid_t>)>;
+
   // The parts that it acts on.
   struct Surroundings {
     Rota& rota;
@@ -33,6 +36,7 @@ class Registry {
     Parties& parties;
     fleet::CrashMonitor& crashes;
     std::function<void()> changed;  // is called after each change, and often in the course of a long one
+    NoticeMaker earlier_crash_notice;
   };
 
   explicit Registry(Surroundings surroundings) : with_(std::move(surroundings)) {}

@@ -33,8 +33,9 @@ void Sealing::begin(uint64_t id, const std::shared_ptr<ChannelFile>& file, Exten
         advance(id, [awaited](Seal& same) { same.awaited -= awaited; });
       });
     }
+    const bool has_vm_ended = party->vm.crash_notice->is_given() && !life::is_registered(party->vm.state);
     local_(to_local::BeginSeal{party->session, KeptSlots(file, std::move(recalls)), std::move(ends), id, side,
-                               desk});
+                               desk, has_vm_ended});
   }
   seal.timer.async_wait([this, id](std::error_code cancelled) {
     if (!cancelled) advance(id, [](Seal& late) { late.is_overdue = true; });

@@ -1,6 +1,7 @@
 // Tells a VM's partners, through its channels, that it has crashed (channel::Header::kCrashed).
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <unordered_set>
 
@@ -21,11 +22,14 @@ class CrashNotice {
   }
   void give() {
     const std::lock_guard lock(mutex_);
+    is_given_ = true;
     for (channel::Header* header : headers_) header->state.fetch_or(channel::Header::kCrashed);
   }
+  [[nodiscard]] bool is_given() const { return is_given_; }
 
  private:
   std::mutex mutex_;
+  std::atomic<bool> is_given_ = false;
   std::unordered_set<channel::Header*> headers_;
 };
 

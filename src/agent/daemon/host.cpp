@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "agent/daemon/forgotten_vms.hpp"
+#include "agent/local/crashed_channels.hpp"
 #include "agent/local/rousing.hpp"
 #include "agent/processes/residents.hpp"
 #include "agent/reports/reports.hpp"
@@ -101,7 +102,8 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
                  meter_.follow_registry();
                  save_own_records();
                  handlers_.progressed();
-               }}),
+               },
+               crash_notice_for_keepers}),
       meter_(rota_, broker_, local_, totals_, !settings_.metrics_listen.empty()) {
   totals_.when_changed([this] { asio::post(loop_, [this] { store_.copy(totals_); }); });
   const auto tell_broker = [this](to_broker::Message message) {

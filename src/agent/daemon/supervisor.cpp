@@ -11,9 +11,11 @@
 #include <array>
 #include <csignal>
 #include <optional>
+#include <sstream>
 #include <thread>
 
 #include "agent/agent.hpp"
+#include "agent/daemon/precedence.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/processes/process.hpp"
 #include "base/error.hpp"
@@ -21,6 +23,7 @@
 #include "base/log.hpp"
 #include "base/passing.hpp"
 #include "base/paths.hpp"
+#include "base/precedence.hpp"
 #include "control/client.hpp"
 #include "control/places.hpp"
 
@@ -36,6 +39,8 @@ constexpr int kMostMissedBeats = 4;
 // time.
 constexpr int kMostMissedAsleep = 2;
 constexpr int kMostMissedAtStart = 30;
+// A worker that has had less since its last miss, and waits for a core, is starved and not hung.
+constexpr auto kLeastTurn = 50ms;
 constexpr auto kLongestReload = 7s;
 constexpr auto kLongestExit = 100ms;
 constexpr auto kLongestClosing = 5s;
@@ -85,6 +90,19 @@ void await_children() {
 
 bool is_runnable(pid_t process) {
   return Process(process).read("status").find("\nState:\tR") != std::string::npos;
+}
+
+// Of its main thread.
+std::chrono::milliseconds time_used_by(pid_t process) {
+  constexpr int kFieldsBeforeTimes = 11;  // after the name
+  const std::string stat = Process(process).read(fmt::format("task/{}/stat", process));
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeTimes; ++field) fields >> skipped;
+  int64_t user = 0;
+  int64_t system = 0;
+  fields >> user >> system;
+  return (user + system) * 1000ms / sysconf(_SC_CLK_TCK);
 }
 
 // For a worker that cannot be reaped yet. The last field of its `stat` is the status of its main thread.
@@ -198,14 +216,23 @@ class Supervisor {
 
   // Returns the worker's status once it has ended.
   int watch_worker() {
+    std::chrono::milliseconds used{};  // by its last miss
     for (int missed = 0, missed_asleep = 0;;) {
       std::array<pollfd, 2> sources{{{tether_.get(), POLLIN, 0}, {signals_.get(), POLLIN, 0}}};
       const auto wait = tether_ ? kHeartbeat + kHeartbeat / 10 : kLongestExit;
       if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) {
         // Its descriptors are closed, so the threads that are stuck in it are in nobody's way (closer.hpp).
         if (!tether_) return give_up_on(worker_);
-        ++missed;
-        missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
+        const bool is_awake = is_runnable(worker_);
+        if (missed > 0 && is_awake && time_used_by(worker_) - used < kLeastTurn) {
+          // A successor would need far more of the cores, and make work for every other host.
+          base::set_session_niceness(kWorkersNiceness, worker_);
+          sd_notify(0, "WATCHDOG=1");
+        } else {
+          ++missed;
+          used = time_used_by(worker_);
+        }
+        missed_asleep = worker_ready_ && !is_ending() && !is_awake ? missed_asleep + 1 : 0;
         if (waits_for_whole_machine(worker_)) {
           missed = missed_asleep = 0;
           sd_notify(0, "WATCHDOG=1");

@@ -14,13 +14,6 @@ void Node::depart(const Resident& vm, Time now) {
   }
 }
 
-std::vector<AddressRecord> Node::departures() const {
-  std::vector<AddressRecord> records = directory_.hosted();
-  std::erase_if(records,
-                [&](const AddressRecord& record) { return !directory_.dossier(record.key)->departed; });
-  return records;
-}
-
 void Node::process_ended(const AddressRecord& record, Time now) {
   if (!directory_.dossier(record.key)->departed)
     return directory_.end({{record.key}, record.incarnation, record.anchor}, VmFate::kDead, now);
@@ -52,7 +45,7 @@ void Node::look_for_restore(const AddressRecord& record, Time now) {
 void Node::give_up_missing_vms(Time now) {
   has_missing_vm_ = false;
   for (const AddressRecord& record : directory_.awaited()) look_for_restore(record, now);
-  for (const AddressRecord& record : departures()) {
+  for (const AddressRecord& record : directory_.departures()) {
     const std::optional<Time> since = directory_.dossier(record.key)->missing_since;
     has_missing_vm_ |= since.has_value();
     if (since && now >= *since + kDepartureGrace)

@@ -177,6 +177,7 @@ void Directory::take_notice(const AddressRecord& notice, Time now) {
   Dossier& known = found->second;
   const bool goes_missing = notice.stage == Stage::kMissing && !known.missing_since;
   if (!known.departed) known.departed_by = now;
+  if (hosted_.contains(notice.key)) departed_.insert(notice.key);
   if (!known.departed && notice.is_awaited()) known.dumped = notice.since;
   if (std::exchange(known.departed, true) && !goes_missing) return;
   if (goes_missing) {
@@ -329,6 +330,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   if (record.fate == VmFate::kDead) by_death_.emplace(record.since, record.key);
   by_death_.erase(by_death_.begin(), by_death_.lower_bound({now - kLongestDrain, {}}));
   hosted_.erase(record.key);
+  departed_.erase(record.key);
   if (record.fate == VmFate::kRunning && record.host.boot == self_.boot) hosted_.insert(record.key);
   record.is_awaited() ? void(awaited_.insert(record.key)) : void(awaited_.erase(record.key));
   index_if_adrift(known);
@@ -391,21 +393,28 @@ void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now)
 }
 
 // True if the latest record is out of date, by what this host knows at first hand. No two hosts go on
-// overruling each other: of two VMs only the younger does so, and for one VM the defences run out.
+// overruling each other: of two VMs only the younger does so, and for one VM or a dead one the defences run
+// out.
 bool Directory::outweighs(OwnClaim& claim, const AddressRecord& known) const {
   const bool same = known.incarnation == claim.vm.incarnation;
   const bool own = known.host.boot == self_.boot;
   if (known.fate == VmFate::kRemoved) claim.yielded = false;
   if (claim.yielded || (claim.departed && same && !own && !of_another_boot(known))) return false;
   if (known.fate != VmFate::kRunning) {
-    if (claim.died) return same && !known.is_seen_death();
+    if (claim.died && same) return !known.is_seen_death();
+    if (claim.died) {
+      return known.fate == VmFate::kDead && known.since + kClearlyOlder < claim.born &&
+             claim.defences++ < kMostDefences;
+    }
     return !same || known.fate == VmFate::kRemoved || of_another_boot(known) ||
            (!own && (claim.called_off || !known.is_seen_death()));
   }
   if (own) return !same || known.host != self_ || claim.died.has_value();
   if (same) return claim.certain && claim.defences++ < kMostDefences;
   // With no age to go by, the VM is announced once. If the other is younger and alive, its host will say so.
-  if (claim.born == kNever ? claim.defences++ == 0 : known.since + kClearlyOlder < claim.born) return true;
+  const bool is_younger =
+      claim.born == kNever ? claim.defences++ == 0 : known.since + kClearlyOlder < claim.born;
+  if (is_younger && (!claim.died || claim.born == kNever || claim.defences++ < kMostDefences)) return true;
   claim.yielded = true;
   return false;
 }

@@ -177,6 +177,8 @@ class Directory {
                                   const AddressKey& from = {}, size_t most = SIZE_MAX) const;
   // The running VMs that this host answers for.
   [[nodiscard]] std::vector<AddressRecord> hosted() const;
+  // Those of them that are leaving it.
+  [[nodiscard]] std::vector<AddressRecord> departures() const;
   // Those that are between a dump and a restore, on any host, and have not gone missing.
   [[nodiscard]] std::vector<AddressRecord> awaited() const;
   [[nodiscard]] size_t size() const { return dossiers_.size() - moves_; }
@@ -225,8 +227,9 @@ class Directory {
 
   HostBoot self_;
   std::map<AddressKey, Dossier, ByAddress> dossiers_;
-  // The indexes. Each but the first two may also have keys that no longer belong there.
+  // The indexes. Each but the first three may also have keys that no longer belong there.
   std::set<AddressKey> hosted_;
+  std::set<AddressKey> departed_;  // of those
   std::set<AddressKey> awaited_;
   std::map<Address, std::vector<AddressKey>> by_host_;  // that a dossier names
   std::set<std::pair<Time, AddressKey>> by_death_;

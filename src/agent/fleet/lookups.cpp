@@ -109,6 +109,13 @@ std::vector<AddressRecord> Directory::hosted() const {
   return records;
 }
 
+std::vector<AddressRecord> Directory::departures() const {
+  std::vector<AddressRecord> records;
+  records.reserve(departed_.size());
+  for (const AddressKey& key : departed_) records.push_back(*find(key));
+  return records;
+}
+
 std::vector<AddressRecord> Directory::awaited() const {
   std::vector<AddressRecord> records;
   for (const AddressKey& key : awaited_) {
@@ -179,6 +186,7 @@ void Directory::drop(const Address& host, const std::function<bool(const Address
     if (key.tenant == kHostsTenant) --moves_;
     news_.push_back(key);
     hosted_.erase(key);
+    departed_.erase(key);
     awaited_.erase(key);
     heard_adrift_.erase(key);
     dossiers_.erase(key);

@@ -44,8 +44,11 @@ void Membership::weigh_load(bool was_held_up, Time now) {
 // Its host has been heard.
 void Membership::note_end_of(const Doubt& doubt) {
   if (members_.size() <= kObservers) return;
-  if (has_many_doubts_ && doubt.rounds > kLeastRounds && last_tick_ - healing_until_ > kErrorDue)
+  if (has_many_doubts_ && doubt.rounds > kLeastRounds && last_tick_ - healing_until_ > kErrorDue) {
+    // If the rest came back in their turns, that would look like an overload.
     healing_until_ = last_tick_ + kHeartbeat + kTick / 2;
+    hurry(healing_until_);
+  }
   if (doubt.state == State::kPressed && doubt.is_pursued) reprieved_ = last_tick_;
   if (doubt.probed == last_tick_ && (!doubt.is_observed || doubt.rounds > 1)) overload.note_prompt_answer();
   // Doubts also keep turning out wrong across a cut in one direction, and behind this host's own queue.

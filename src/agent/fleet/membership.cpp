@@ -397,6 +397,12 @@ Time Membership::answered_until(const Endpoint& host, Time now) const {
   return is_answering ? std::max(found->second.prompt, now - kLongestQueue) : kForever;
 }
 
+bool Membership::answers_late(const Endpoint& host, Time now) const {
+  const auto found = members_.find(host);
+  return found != members_.end() && now - found->second.answered < kShortCut &&
+         found->second.answered - found->second.prompt > kPressingAt;
+}
+
 std::vector<Membership::Suspect> Membership::suspects() const {
   std::vector<Suspect> hosts;
   for (const auto& [host, doubt] : doubts_) {

@@ -166,6 +166,7 @@ class Membership {
   [[nodiscard]] bool is_unanswered(const Endpoint& host, Time asked) const;
   // What it was asked later may be in a queue. kForever if no answers come from it, however late.
   [[nodiscard]] Time answered_until(const Endpoint& host, Time now) const;
+  [[nodiscard]] bool answers_late(const Endpoint& host, Time now) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
   // The silent hosts that have not answered since before `time`.

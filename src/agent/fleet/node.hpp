@@ -125,8 +125,6 @@ class Node {
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
   // Those whose connections an earlier agent may not have finished with. Any other news brings its own sweep.
   [[nodiscard]] std::set<AddressKey> unsettled_addresses(Time now) const;
-  // The records of the VMs that are leaving this host.
-  [[nodiscard]] std::vector<AddressRecord> departures() const;
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] Membership& membership() { return membership_; }

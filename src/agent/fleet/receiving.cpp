@@ -60,6 +60,10 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   }
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
+  // A death that outranks nothing counts only once its VM's successor is known, whose record comes after it.
+  for (const AddressRecord& record : message->records) {
+    if (record.fate == VmFate::kDead && record.version == 0) learn(record, now);
+  }
   publish(now);
   catch_up(from, now);
   if (admission != PeerLink::Admission::kNewSession) return;

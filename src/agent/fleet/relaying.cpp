@@ -54,8 +54,11 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
     }
     if (query.state == State::kPinged) {
       const Directory::Dossier* peer = directory_.dossier({query.tenant, query.flow.remote.address});
-      if (peer != nullptr && peer->record.fate == VmFate::kRunning && !peer->departed)
-        membership_.note_prompt(peer->record.host.endpoint, query.asked);
+      if (peer == nullptr || peer->record.fate != VmFate::kRunning || peer->departed) continue;
+      // Late answers show a queue in front of that host, so a prompt one among them has come from elsewhere.
+      const Endpoint& host = peer->record.host.endpoint;
+      if (now - query.asked > kPressingAt || !membership_.answers_late(host, now))
+        membership_.note_prompt(host, query.asked);
       continue;
     }
     if (query.state == State::kAsked || query.state == State::kAskedOfDead)

@@ -460,7 +460,7 @@ void CrashMonitor::note_end(const Anchor& anchor) {
 
 void CrashMonitor::give_up_unclaimed(Time now) {
   const auto earlier = std::exchange(unclaimed_, {});
-  for (const AddressRecord& record : node_.departures()) {
+  for (const AddressRecord& record : node_.directory().departures()) {
     const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {
       return entry.second.resident.incarnation == record.incarnation &&
              std::ranges::count(entry.second.resident.keys, record.key) > 0;

@@ -73,6 +73,8 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
       peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now);
   // A standby's connections may be older than the death, so their silence says nothing while it is unheard.
   if (is_queued && ruling.rests_on_asking && peer.heard < now - kPressingAt) ruling.answered_until = kNever;
+  // Nor while its announcement may be on its way from a host that lives and is slow to be reached.
+  if (now < due && membership_.is_any_behind(died, now)) ruling.answered_until = kNever;
   const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested && !is_queued;
   ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
 }

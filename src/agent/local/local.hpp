@@ -68,6 +68,8 @@ class Local : Session::Handler {
   static bool has_room_for_session(const Site& site);
   Session& begin_session(Site& site, Session::Greeting greeting);
   void greet(Site& site, Session::Greeting greeting);
+  void count_in_crowd(const Site& site, int change);
+  [[nodiscard]] bool is_ignored(const wire::Meet& wish) const;
   void name_group(Session& session);
   void ask_to_meet(Session& session, const wire::Meet& wish);
   void close(Session& session);
@@ -99,6 +101,8 @@ class Local : Session::Handler {
   std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(),
                                 sockets::Conntrack::kHelpersPorts.end()};
   bool keeps_first_exchange_ = false;
+  int crowd_ = 0;  // how many of the sessions count towards one
+  bool is_crowded_ = false;
   uint64_t numbers_ = 0;  // of sessions
 };
 

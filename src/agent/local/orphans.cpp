@@ -71,7 +71,6 @@ class HeirSearch {
       return end.cookie == kNoCookie ||
              (end.shared().run() == channel::Run::kNone && !channel::has_unread(end.incoming()));
     });
-    const Clock::time_point began = Clock::now();
     if (ends.empty() || left_ <= Clock::duration()) return;
     const Heirs& heirs =
         heirs_.try_emplace(name.netns[dead.side], heirs_in(name.netns[dead.side])).first->second;
@@ -79,11 +78,18 @@ class HeirSearch {
       recall_from_heirs(Process(pid), heirs, ends);
       memory.reset();
     };
-    queue_.start(std::move(work)).wait_for(left_);
-    left_ -= Clock::now() - began;
+    const auto search = queue_.start(std::move(work));
+    for (bool is_over = false; !is_over && left_ > Clock::duration();) {
+      const Clock::time_point began = Clock::now();
+      is_over = search.wait_for(kLongestStep) == std::future_status::ready;
+      left_ -= std::min(Clock::now() - began, kLongestStep);
+    }
   }
 
  private:
+  // A pause of the whole agent costs the search only so much of its time.
+  static constexpr Clock::duration kLongestStep = std::chrono::milliseconds(50);
+
   Clock::duration left_ = std::chrono::seconds(1);
   std::map<ino_t, Heirs> heirs_;
   base::JobQueue queue_;

@@ -106,6 +106,13 @@ void rule_out_peers_heir(int socket, const SlotEnd& end, Clock::time_point close
     resets.replace(channel::End::kMayHaveHeir, 0);
 }
 
+// It cannot tell a kill from a VM's crash either. But a reset that has not come by now is not the death's.
+void doubt_later_reset(int socket, const SlotEnd& end, Clock::time_point closed_by) {
+  if (end.has_peer_died() && end.peer().run() != Run::kNone &&
+      await_dead_peers_end(socket, end, closed_by) == 0)
+    end.peer().always_resets.replace(0, channel::End::kMayHaveHeir);
+}
+
 // False if the kernel has no memory for the bytes.
 bool end_run(int socket, const SlotEnd& writer) {
   const channel::View view = whole_view(*writer.memory);
@@ -184,7 +191,8 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
       bool is_settled = true;
       const Loan loan = with_loan(lender, end, [&](int socket) {
         is_settled = settle(socket, end, scope, closed_by);
-        if (heirs.valid()) rule_out_peers_heir(socket, end, closed_by);
+        if (heirs.valid()) return rule_out_peers_heir(socket, end, closed_by);
+        if (scope == Scope::kChannel) doubt_later_reset(socket, end, closed_by);
       });
       has_had_all &= loan == Loan::kMade || end.shared().has_left();
       if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);

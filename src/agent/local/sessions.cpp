@@ -18,15 +18,29 @@ struct ChannelRecall {
   std::vector<SlotEnd> writers;  // that are left
   std::shared_ptr<const Process> process;
   Heirs heirs;
+  Clock::time_point awaits_death_until;
+
+  // An ended VM's link may be gone, so a recall could take bytes from their reader and never deliver them.
+  // Its sockets are soon aborted or closed, and their bytes then stay in their rings.
+  [[nodiscard]] bool awaits_death() const {
+    const auto owes_bytes = [](const SlotEnd& end) { return channel::has_unread(end.outgoing()); };
+    return Clock::now() < awaits_death_until && std::ranges::any_of(writers, owes_bytes) &&
+           !process->is_ending();
+  }
 };
+
+// Well within the time for which a seal waits (broker/sealing.hpp).
+constexpr std::chrono::milliseconds kAwaitingDeath{400};
+constexpr std::chrono::milliseconds kBetweenLooksForDeath{10};
 
 // The kernel may lack memory for the bytes, or another recall may have the socket.
 void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_ptr<ChannelRecall> work,
                     Clock::duration pause) {
   errands.add([&loop, errands, work = std::move(work), pause] {
-    work->writers = recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs);
+    const bool is_early = work->awaits_death();
+    if (!is_early) work->writers = recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs);
     if (work->writers.empty()) return;
-    asio::post(loop, [&loop, errands, work, pause] {
+    asio::post(loop, [&loop, errands, work, pause = is_early ? kBetweenLooksForDeath : pause] {
       const auto timer = std::make_shared<asio::steady_timer>(loop, pause);
       timer->async_wait([&loop, errands, work, pause, timer](std::error_code) {
         keep_recalling(loop, errands, work, std::min<Clock::duration>(2 * pause, std::chrono::seconds(1)));
@@ -57,8 +71,10 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
   note_network_change(session->mailbox(), session->network_changed);  // likewise
   session->has_unknown_peers = may_have_channels;
-  site.sessions.insert(session);
+  session->mailbox().is_crowded.store(is_crowded_ ? 1 : 0);
   sessions_.emplace(session->id(), session.get());
+  count_in_crowd(site, 1);
+  site.sessions.insert(session);
   site.idle_guests.remove(pid);
   homes_.add(session->mailbox().home, pid, [&site](auto job) { site.errands.add(std::move(job)); });
   broker_(to_broker::Began{site.id, session->id(), pid});
@@ -86,6 +102,23 @@ void Local::greet(Site& site, Session::Greeting greeting) {
   site.discard(std::move(greeting.socket));
 }
 
+// For a session that is not among the site's. No few VMs can make a crowd, and so keep others on TCP. The
+// measurements are in journal/a-crowd-of-quiet-workers.md.
+void Local::count_in_crowd(const Site& site, int change) {
+  constexpr size_t kMostOfOneVm = 64;
+  constexpr int kCrowd = 1024;
+  if (site.sessions.size() < kMostOfOneVm) crowd_ += change;
+  if (is_crowded_ ? crowd_ > kCrowd / 4 * 3 : crowd_ < kCrowd) return;
+  is_crowded_ = !is_crowded_;
+  log::info(is_crowded_ ? "crowd_began" : "crowd_ended", {{"processes", sessions_.size()}});
+  for (const auto& [id, session] : sessions_) session->mailbox().is_crowded.store(is_crowded_ ? 1 : 0);
+  if (is_crowded_) broker_(to_broker::CrowdBegan{});
+}
+
+bool Local::is_ignored(const wire::Meet& wish) const {
+  return is_crowded_ && (wish.flags & wire::Meet::kIsBusy) == 0;
+}
+
 // Many processes never offer, and are spared the look.
 void Local::name_group(Session& session) {
   if (std::exchange(session.is_group_named, true)) return;
@@ -95,6 +128,7 @@ void Local::name_group(Session& session) {
 // Reading a ticket takes its socket's lock, which the guest can hold. The rules may be newer than the watch's
 // last look at them. If either cannot be read, the broker hears no name and declines.
 void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
+  if (is_ignored(wish)) return;
   name_group(session);
   if (session.name != 0) return broker_(to_broker::AskedToMeet{session.id(), session.name, wish});
   if (session.wishes.size() < wire::kMostChannels) session.wishes.push_back(wish);
@@ -122,7 +156,8 @@ void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
     const Findings found = result.get();
     if (found.has_helpers) broker_(to_broker::HelpersFound{asker.site().id});
     if (found.host_has_helpers) broker_(to_broker::HostsHelpersFound{});
-    asker.name = found.name;
+    std::erase_if(asker.wishes, [this](const wire::Meet& each) { return is_ignored(each); });
+    if (!asker.wishes.empty()) asker.name = found.name;  // the first wish to be heard has the kinship
     for (const wire::Meet& each : std::exchange(asker.wishes, {}))
       broker_(to_broker::AskedToMeet{id, found.name, each, found.kinship});
   });
@@ -164,7 +199,7 @@ void Local::close(Session& session) {
   session.close();
   told_of_far_.erase(&session);
   sessions_.erase(session.id());
-  site.sessions.erase(session.shared_from_this());
+  if (site.sessions.erase(session.shared_from_this()) != 0) count_in_crowd(site, -1);
 }
 
 void Local::act(to_local::HangUp& /*message*/, Session& session) {
@@ -274,7 +309,8 @@ void Local::act(to_local::BeginSeal& message, Session& session) {
   if (message.writers.empty()) return;
   if (!session.heirs.valid()) session.heirs = heirs_in(session.site().netns->inode);
   auto work = std::make_shared<ChannelRecall>(ChannelRecall{
-      std::move(message.slots), std::move(message.writers), session.shared_process(), session.heirs});
+      std::move(message.slots), std::move(message.writers), session.shared_process(), session.heirs,
+      message.has_vm_ended ? Clock::now() + kAwaitingDeath : Clock::time_point()});
   if (!has_ended)
     return keep_recalling(rota_.loop(), session.site().errands, std::move(work),
                           std::chrono::milliseconds(1));

@@ -153,6 +153,7 @@ struct BeginSeal {
   uint64_t channel;  // or another number of that kind, if the channel goes on
   int side;
   uint32_t desk = 0;
+  bool has_vm_ended = false;
 };
 // Pages the processes, even if their sessions have ended since BeginSeal.
 struct EndSeal {
@@ -195,6 +196,8 @@ struct NetworkChanged {
 };
 struct HostsNetworkChanged {};
 struct PortsKept {};
+// The host has so many processes that only the busy ones are heard from now on.
+struct CrowdBegan {};
 // Its rules may give a connection a conntrack helper (sockets/helper_rules.hpp).
 struct HelpersFound {
   VmId vm;
@@ -287,7 +290,7 @@ struct Unanswered {
 
 using Message = std::variant<OrphansSealed, OlderNamespaces, Firewalls, NetworkChanged, HostsNetworkChanged,
                              Examined, Began, InGroup, Found, FoundSealed, Resumed, Said, AskedRecall, Ended,
-                             Unanswered, AskedToMeet, PortsKept, HelpersFound, HostsHelpersFound>;
+                             Unanswered, AskedToMeet, PortsKept, HelpersFound, HostsHelpersFound, CrowdBegan>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_broker

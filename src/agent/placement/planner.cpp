@@ -110,11 +110,14 @@ bool even_out(std::vector<Dweller>& dwellers, Loads& loads) {
 }
 
 // Gives every process a home in `hearth`, changing few. Returns the load of the busiest core.
-double settle(std::vector<Dweller>& dwellers, std::span<const uint32_t> hearth) {
+// If `loops_share`, each process that is not threaded gets all of it.
+double settle(std::vector<Dweller>& dwellers, std::span<const uint32_t> hearth, bool loops_share) {
   Loads loads;
   for (const uint32_t core : hearth) loads[core] = 0;
   std::vector<Dweller*> homeless;
-  const auto width = [&](const Dweller& dweller) { return std::min(cores_for(dweller), hearth.size()); };
+  const auto width = [&](const Dweller& dweller) {
+    return loops_share && !dweller.is_threaded ? hearth.size() : std::min(cores_for(dweller), hearth.size());
+  };
   for (Dweller& dweller : dwellers) {
     const bool keeps = dweller.home.size() == width(dweller) &&
                        std::ranges::all_of(dweller.home, [&](uint32_t core) { return loads.contains(core); });
@@ -144,13 +147,16 @@ Planner::Planner(std::vector<uint32_t> cores, std::span<const Dweller> settled) 
 }
 
 void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle) {
-  const double work = Demand(dwellers).load / spreading(hearth_.empty() ? cores_.size() : hearth_.size());
+  const Demand demand(dwellers);
+  const double work = demand.load / spreading(hearth_.empty() ? cores_.size() : hearth_.size());
   highest_work_ = std::max(work, std::lerp(highest_work_, work, kFading));
   if (work < highest_work_ / 2) return;
+  is_threaded_ = (is_threaded_ ? 4 : 2) * demand.threaded > demand.load;
   leave_occupied_core(dwellers, idle);
   shape_ = choose(dwellers, idle, work > 0 ? highest_work_ / work : 1);
   hearth_ = hearth_of(shape_.cores, idle);
-  if (shape_.cores > 0 && !shape_.is_shared) return static_cast<void>(settle(dwellers, hearth_));
+  if (shape_.cores > 0 && !shape_.is_shared)
+    return static_cast<void>(settle(dwellers, hearth_, shape_.loops_share));
   for (Dweller& dweller : dwellers) dweller.home = hearth_;
 }
 
@@ -162,7 +168,6 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
   const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
   if (most == 0 || demand.computing > kMostComputing * demand.load) return {};
-  const bool is_threaded = 2 * demand.threaded > demand.load;
   const bool is_mesh = dwellers.size() >= kFewestInMesh * cores_.size() && demand.largest < 1 / kFull &&
                        free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores_.size());
 
@@ -175,7 +180,7 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   const auto load_in = [&](Shape shape) { return change(shape) * demand.load; };
   const auto has_room = [&](Shape shape) {
     std::vector<Dweller> moved = dwellers;
-    return settle(moved, hearth_of(shape.cores, idle)) <= kFull;
+    return settle(moved, hearth_of(shape.cores, idle), shape.loops_share) <= kFull;
   };
   const auto fits = [&](Shape shape) {
     return keeps_the_tail(load_in(shape) / static_cast<double>(shape.cores), change(shape) * demand.turn,
@@ -183,11 +188,12 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
            (shape.is_shared || has_room(shape));
   };
 
-  const Shape all{most + 1, false, !is_threaded};
+  const Shape all{most + 1, false, !is_threaded_};
   const bool is_full = recent * demand.load * (1 + kWakeUp / demand.turn) >
                        static_cast<double>(all.cores) * (shape_ == all ? kFull : 1);
-  if (is_threaded) {
-    if (!(is_mesh && is_full) && has_room({most})) return {most};
+  if (is_threaded_) {
+    const Shape spread{.cores = most, .loops_share = is_mesh};
+    if (!(is_mesh && is_full) && has_room(spread)) return spread;
     return is_mesh ? all : Shape{};
   }
   // A loop that fills a core never has to be woken. So one or two of those leave nothing to save.
@@ -201,7 +207,8 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   }
   if (is_mesh && is_full && demand.turn <= kLongestTurnOnFullHost) return all;
   for (Shape shared{2, true}; shared.cores <= most; ++shared.cores) {
-    if (fits(shared)) return shared;
+    const bool is_roomy = load_in(shared) <= kFull / 2 * static_cast<double>(shared.cores);
+    if ((is_roomy || shared.cores == most) && fits(shared)) return shared;
   }
   return {};
 }

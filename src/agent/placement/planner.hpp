@@ -11,7 +11,8 @@
 // 1. At a light load: one core, or three that a mesh shares.
 // 2. The fewest cores of which each process has its own. It gets several only if it needs them. A crowd of
 //    processes skips this step.
-// 3. The fewest cores that all share. That costs more, since processes move between caches.
+// 3. Cores that all share, and that are idle half of the time if the host has so many. Sharing costs more,
+//    since processes move between caches. Further cores then cost little, and a burst needs them.
 //
 // One free core stays out, for the host's other work. If nothing fits, nobody has a home. The rule has two
 // exceptions:
@@ -19,7 +20,8 @@
 // - Turns would wait in any case on a host that would be full without homes. So a mesh is then spread over
 //   all cores.
 // - Threads wake each other. So they gain by keeping to one core, and little by sharing it with another
-//   process. A host that is mostly threaded is spread over all cores that may be homes.
+//   process. A host that is mostly threaded is spread over all cores that may be homes. In a mesh, the other
+//   processes then share them all, so that none waits behind a long turn while a core is idle.
 //
 // A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
 // except by really working. journal/one-rule-for-placement.md has the measurements.
@@ -56,6 +58,7 @@ class Planner {
     size_t cores = 0;
     bool is_shared = false;    // every home is the whole hearth
     bool is_overfull = false;  // leaving it gains nothing
+    bool loops_share = false;  // only threaded processes have cores of their own
 
     bool operator==(const Shape&) const = default;
   };
@@ -68,8 +71,9 @@ class Planner {
   std::vector<uint32_t> cores_;
   std::vector<uint32_t> hearth_;  // oldest first
   Shape shape_;
-  double highest_work_ = 0;  // of late, as a load on one core
-  int occupied_plans_ = 0;   // plans in a row at which other work took much of a core of the hearth
+  bool is_threaded_ = false;  // from when threaded processes have half of the load, until they have a quarter
+  double highest_work_ = 0;   // of late, as a load on one core
+  int occupied_plans_ = 0;    // plans in a row at which other work took much of a core of the hearth
 };
 
 }  // namespace nearwire::agent

@@ -57,7 +57,7 @@ ino_t netns_of(pid_t pid) {
 class SharedListing {
  public:
   // Adds the namespace's processes, and returns a count of the times that a parent may have been missed.
-  uint64_t look(ino_t netns, std::set<pid_t>& tasks, bool is_first_look) {
+  uint64_t look(ino_t netns, std::set<pid_t>& tasks) {
     constexpr std::chrono::seconds kLongestUse{10};
     const std::lock_guard lock(mutex_);
     pid_t newest = newest_task();
@@ -69,7 +69,7 @@ class SharedListing {
       ++misses_;
       newest = std::max(newest_task(), listing_->newest);
       listing_->newest = std::max(listing_->newest - kBeingBorn, 0);
-    } else if (is_first_look) {
+    } else {
       std::erase_if(unseen_, [this](pid_t task) { return add(task); });
     }
     while (listing_->newest < newest) follow(++listing_->newest);
@@ -131,14 +131,14 @@ Residents::Residents(ino_t netns, const ProcessListing& listing)
 
 Residents Residents::shared(ino_t netns) {
   Residents residents(netns);
-  residents.shared_misses_ = shared_listing.look(netns, residents.tasks_, true);
+  residents.shared_misses_ = shared_listing.look(netns, residents.tasks_);
   return residents;
 }
 
 bool Residents::update() {
   if (shared_misses_) {
     const size_t known = tasks_.size();
-    const uint64_t misses = shared_listing.look(netns_, tasks_, false);
+    const uint64_t misses = shared_listing.look(netns_, tasks_);
     return std::exchange(*shared_misses_, misses) != misses || tasks_.size() != known;
   }
   const pid_t before = std::exchange(newest_, newest_task());

@@ -22,17 +22,23 @@ void note_path(std::string_view path) {
   if (own_path[0] == 0 && path.size() < sizeof own_path) std::ranges::copy(path, own_path);
 }
 
-[[gnu::noinline]] void note_mapped_path() {
+// As /proc gives it.
+void note_files_path(std::string_view path) {
   constexpr std::string_view kDeleted = " (deleted)";
+  if (path.ends_with(kDeleted)) path.remove_suffix(kDeleted.size());
+  if (kind_of_preload(path) == Preload::kPath && path.find_first_of(" :\n") == std::string_view::npos)
+    note_path(path);
+}
+
+// The linker has just looked this name up, so the kernel has it at hand.
+[[gnu::noinline]] void note_linked_path(std::string_view name) {
+  note_files_path(Text<512>().read_link((DescriptorName() << name).text()).view());
+}
+
+[[gnu::noinline]] void note_mapped_path() {
   const auto address = reinterpret_cast<uintptr_t>(&note_mapped_path);
   for (Lines lines("/proc/self/maps"); lines.next();) {
-    const MapsLine line(lines.text());
-    if (line.end <= address) continue;
-    std::string_view path = line.path;
-    if (path.ends_with(kDeleted)) path.remove_suffix(kDeleted.size());
-    if (kind_of_preload(path) == Preload::kPath && path.find_first_of(" :") == std::string_view::npos)
-      note_path(path);
-    return;
+    if (const MapsLine line(lines.text()); line.end > address) return note_files_path(line.path);
   }
 }
 
@@ -72,7 +78,7 @@ DescriptorName name_for_linker(int descriptor) {
   return opens_same_file(name.text(), descriptor) ? name : DescriptorName();
 }
 
-void take_library_from(char* const* environment) {
+void take_library_from(char* const* environment, bool has_no_filter) {
   for (; environment != nullptr && *environment != nullptr; ++environment) {
     if (!std::string_view(*environment).starts_with(kPreload)) continue;
     char* const preloads = *environment + kPreload.size();
@@ -82,8 +88,9 @@ void take_library_from(char* const* environment) {
       if (kind_of_preload(item) != Preload::kDescriptor) continue;
       int descriptor = -1;
       std::from_chars(item.begin() + item.rfind('/') + 1, item.end(), descriptor);
+      if (has_no_filter) note_linked_path(item);
       sys(SYS_close, descriptor);
-      note_mapped_path();
+      if (own_path[0] == 0) note_mapped_path();
     }
     blank_library_in(preloads);
   }

@@ -31,8 +31,9 @@ using DescriptorName = Text<48>;
 DescriptorName name_for_linker(int descriptor);
 
 // As a program starts: takes the library's names out of the environment, closes its descriptor, and notes its
-// path. It makes only calls that a dynamic linker makes too.
-void take_library_from(char* const* environment);
+// path. Unless the process is known to have no seccomp filter, it makes only calls that a dynamic linker
+// makes too.
+void take_library_from(char* const* environment, bool has_no_filter = false);
 
 // That path, or an empty one.
 const char* own_library();

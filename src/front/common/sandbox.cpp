@@ -65,6 +65,7 @@ bool is_unfiltered;  // and the guest would see a filter come
 struct Status {
   bool has_one_thread = false;
   int filters = -1;  // if it cannot be told
+  int table_size = 0;
   Ids user;
   Ids group;
 
@@ -81,6 +82,7 @@ struct Status {
       if (name == "Name:") filters = 0;  // for a kernel that was built without seccomp
       if (name == "Uid:") user.read(value);
       if (name == "Gid:") group.read(value);
+      if (name == "FDSize:") table_size = number_in(value);
       if (name == "Threads:") has_one_thread = value == "1";
       if (name == "Seccomp_filters:") filters = number_in(value);
     }
@@ -93,8 +95,8 @@ int assurance_in(char* const* environment) {
   return value != nullptr ? number_in(value) : 0;
 }
 
-bool covers(int assured, const Status& own) {
-  return own.filters == 0 || (own.filters > 0 && own.filters == assured);
+bool covers(int assured, int filters) {
+  return filters == 0 || (filters > 0 && filters == assured);
 }
 
 int assurance;
@@ -228,7 +230,7 @@ Verdict judge_filter() {
   if (verdict != Verdict::kUnknown) return verdict;
   const Status status;
   if (status.filters == 0) return verdict = Verdict::kAllows;
-  if (!covers(assurance, status)) return verdict = Verdict::kForbids;
+  if (!covers(assurance, status.filters)) return verdict = Verdict::kForbids;
   if (calls_pass_in_child(true)) return verdict = Verdict::kAllows;
   return verdict = calls_pass_in_child(false) ? Verdict::kForbidsAffinity : Verdict::kForbids;
 }
@@ -246,14 +248,18 @@ void note_assurance(char* const* environment) {
   assurance = assurance_in(environment);
 }
 
-bool may_start_guest() {
+Beginnings read_beginnings() {
   const Status status;
   began_alone_and_unfiltered = status.has_one_thread && status.filters == 0;
-  return status.filters == 0 ? may_read_counter() : covers(assurance, status);
+  return {status.filters, status.has_one_thread ? status.table_size : 0};
+}
+
+bool may_start_guest(const Beginnings& beginnings) {
+  return beginnings.filters == 0 ? may_read_counter() : covers(assurance, beginnings.filters);
 }
 
 bool may_start_guest(char* const* environment) {
-  return covers(assurance_in(environment), Status());
+  return covers(assurance_in(environment), Status().filters);
 }
 
 bool may_catch_calls(bool is_starting) {
@@ -281,7 +287,7 @@ bool gains_privileges(const char* program) {
   if (((file.st_mode & S_ISUID) != 0 ? file.st_uid : own.user.effective) != own.user.real ||
       ((file.st_mode & S_ISGID) != 0 ? file.st_gid : own.group.effective) != own.group.real)
     return true;
-  const bool may_ask = own.filters == 0 || (covers(assurance, own) && verdict > Verdict::kForbids);
+  const bool may_ask = own.filters == 0 || (covers(assurance, own.filters) && verdict > Verdict::kForbids);
   return own.user.real != 0 && may_ask && sys(SYS_getxattr, program, "security.capability", 0, 0) >= 0;
 }
 

@@ -20,13 +20,20 @@ inline constexpr std::string_view kCallsBeforeTrial[] = {
 // so that its descendants do not take it to cover a filter that was added later.
 void note_assurance(char* const* environment);
 
+// What a program's status file says as it starts.
+struct Beginnings {
+  int filters = -1;    // if it cannot be told
+  int table_size = 0;  // every open descriptor lies below this, unless it is 0
+};
+Beginnings read_beginnings();
+
 // Whether the process has an assurance, or has no filter and may read the time-stamp counter.
-bool may_start_guest();
+bool may_start_guest(const Beginnings& beginnings);
 // The same, for a program that this process would execute with this environment.
 bool may_start_guest(char* const* environment);
 
 // Whether the process has one thread, and `filter_allows_guest`. It `is_starting` if the program has not run
-// since `may_start_guest`. After a yes, the caller must call the second before any filter is installed.
+// since `read_beginnings`. After a yes, the caller must call the second before any filter is installed.
 bool may_catch_calls(bool is_starting);
 void expect_filter();
 

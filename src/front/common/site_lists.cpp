@@ -12,7 +12,7 @@ namespace nearwire::front {
 namespace {
 
 // To be changed with the layout of a list, or with what the search finds.
-constexpr uint64_t kFormat = 21;
+constexpr uint64_t kFormat = 22;
 
 constexpr const char* kRootsCache = "/var/cache/nearwire";
 constexpr const char* kRootsFolder = "/var/cache/nearwire/sites";
@@ -23,14 +23,24 @@ constexpr uint64_t kNames = 1 << 16;
 
 using ShortText = Text<64>;
 
-// FNV-1a. It guards against accidents, and the ownership of files against the rest.
+// It takes eight bytes at a time. It guards against accidents, and the ownership of files against the rest.
 class Digest {
  public:
   Digest& operator<<(std::span<const std::byte> bytes) {
-    for (const std::byte byte : bytes) value_ = (value_ ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
+    uint64_t word = 0;
+    for (; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
+      __builtin_memcpy(&word, bytes.data(), sizeof word);
+      *this << word;
+    }
+    word = 1;
+    for (const std::byte byte : bytes) word = word << 8 | static_cast<uint8_t>(byte);
+    return *this << word;
+  }
+  Digest& operator<<(uint64_t number) {
+    value_ = (value_ ^ number) * 0x9e3779b97f4a7c15;
+    value_ ^= value_ >> 29;
     return *this;
   }
-  Digest& operator<<(uint64_t number) { return *this << std::as_bytes(std::span(&number, 1)); }
   [[nodiscard]] uint64_t value() const { return value_; }
 
  private:

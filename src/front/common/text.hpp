@@ -86,6 +86,7 @@ class Lines {
   // Without its newline. A zero follows it.
   [[nodiscard]] std::string_view text() const { return text_; }
   [[nodiscard]] bool failed() const { return filled_ < 0; }
+  [[nodiscard]] int descriptor() const { return file_.descriptor(); }
 
  private:
   OpenFile file_;

@@ -23,6 +23,17 @@ constinit Stranger asked_vms[128]{};
 uint32_t era;
 int64_t declines_until;  // each of those is for one process, so others must be asked for too
 
+// Threads may race for these, which only makes the count inexact.
+constinit struct {
+  Atomic<uint64_t> points;
+  Atomic<int64_t> counted_until;
+  Atomic<int64_t> busy_until;
+} traffic{};
+
+bool is_busy() {
+  return rough_now() < traffic.busy_until.load();
+}
+
 uint32_t first_lane;
 bool may_have_family;
 bool keeps_apart;
@@ -69,6 +80,23 @@ uint8_t own_flags() {
 
 }  // namespace
 
+void count_towards_busy(uint64_t points) {
+  constexpr uint64_t kBusy = 2048;
+  constexpr int64_t kWithin = 2 * kSecond;
+  constexpr int64_t kRemembered = 60 * kSecond;
+  if (mailbox->is_crowded.load() == 0) return;
+  const int64_t now = rough_now();
+  const bool is_first = now >= traffic.counted_until.load();
+  if (is_first) traffic.counted_until.store_release(now + kWithin);
+  const uint64_t sum = (is_first ? 0 : traffic.points.load()) + points;
+  traffic.points.store_release(sum);
+  if (sum >= kBusy) traffic.busy_until.store_release(now + kRemembered);
+}
+
+bool is_too_quiet() {
+  return mailbox->is_crowded.load() != 0 && !is_busy();
+}
+
 bool note_stranger(uint64_t name, uint64_t netns) {
   if (std::exchange(entry_for(name).is_seen, true)) return true;
   Stranger& vm = entry_in(strange_vms, netns);
@@ -83,11 +111,9 @@ void ask_to_meet(uint64_t name, uint64_t netns, uint8_t lane, bool may_be_itself
       !session_has_room_for_offer())
     return;
   const uint8_t own_lane = address_space_limit() == RLIM_INFINITY ? lane : 0;
-  if (!send_to_agent(wire::Meet{.may_be_itself = may_be_itself,
-                                .flags = own_flags(),
-                                .lane = own_lane,
-                                .name = name,
-                                .netns = netns}))
+  const uint8_t flags = own_flags() | (may_be_itself || is_busy() ? wire::Meet::kIsBusy : 0);
+  if (!send_to_agent(wire::Meet{
+          .may_be_itself = may_be_itself, .flags = flags, .lane = own_lane, .name = name, .netns = netns}))
     return;
   entry.ask_at = time_to_repeat();
   entry.is_declined = false;

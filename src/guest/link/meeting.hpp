@@ -1,11 +1,19 @@
 // How a process comes by a channel with the process that a ticket names (wire::Meet).
 //
-// It all needs process_lock.
+// A desk and a claim each cost what dozens of messages save, and a process that seldom runs finds all of a
+// channel cold. That matters where such processes are many. So on a crowded host, a process seeks no slot
+// unless it is busy. journal/a-crowd-of-quiet-workers.md has the figures.
 #pragma once
 
 #include <cstdint>
 
 namespace nearwire::guest {
+
+// For the traffic of any connection, in calls or what stands for them.
+void count_towards_busy(uint64_t points);
+bool is_too_quiet();
+
+// The rest need process_lock.
 
 // For each connection to a process with which there is no room. True from the second on, and once a second
 // for a second connection to its VM, whose workers may be many.

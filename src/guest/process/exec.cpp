@@ -150,7 +150,9 @@ bool adopt_inherited(int descriptor) {
 // short.
 class Inherited {
  public:
-  Inherited() {
+  explicit Inherited(int table_size) {
+    // Asking about so many numbers takes less time than the list in /proc does.
+    constexpr int kFew = 256;
     int highest = -1;
     const auto note = [&](long folder, const char* /*name*/, int descriptor) {
       if (descriptor == folder) return false;
@@ -158,7 +160,11 @@ class Inherited {
       highest = std::max(highest, descriptor);
       return false;
     };
-    is_listed_ = has_numbered_entry("/proc/self/fd", note).has_value();
+    const bool is_small = table_size > 0 && table_size <= kFew;
+    for (int descriptor = 0; is_small && descriptor < table_size; ++descriptor) {
+      if (sys(SYS_fcntl, descriptor, F_GETFD) != -EBADF) note(-1, nullptr, descriptor);
+    }
+    is_listed_ = is_small || has_numbered_entry("/proc/self/fd", note).has_value();
     if (is_listed_) end_ = highest + 1;
   }
 
@@ -242,8 +248,8 @@ long execute(const Call& call) {
   return result;
 }
 
-void adopt_inherited_sockets() {
-  const Inherited inherited;
+void adopt_inherited_sockets(int table_size) {
+  const Inherited inherited(table_size);
   int end = 0;
   int highest = -1;
   bool has_any = false;

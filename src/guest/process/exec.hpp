@@ -14,6 +14,6 @@ namespace nearwire::guest {
 long execute(const Call& call);
 
 // As the program starts. It makes no call but poll, fstat and fcntl unless it adopts a socket.
-void adopt_inherited_sockets();
+void adopt_inherited_sockets(int table_size);
 
 }  // namespace nearwire::guest

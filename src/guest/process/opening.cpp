@@ -301,10 +301,11 @@ bool adopt_duplicate(int descriptor) {
 
 void examine_foreign_file(int descriptor) {
   // Finding a file's name takes far longer than this.
-  if (struct statfs system{}; sys(SYS_fstatfs, descriptor, &system) != 0 || system.f_type == SOCKFS_MAGIC ||
-                              system.f_type == SYSFS_MAGIC)
+  struct statfs system {};
+  if (sys(SYS_fstatfs, descriptor, &system) != 0 || system.f_type == SOCKFS_MAGIC ||
+      system.f_type == SYSFS_MAGIC)
     pin_all_for_file(descriptor);
-  if (!is_anonymous(descriptor)) return;
+  if (system.f_type != ANON_INODE_FS_MAGIC) return;
   if (is_epoll_set(descriptor)) note_foreign_epoll_set();
   if (is_io_uring(descriptor)) keep_process_on_tcp(Reason::kIoUring);
 }

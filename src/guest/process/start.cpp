@@ -24,7 +24,7 @@ bool equal(const char* left, const char* right) {
 
 }  // namespace
 
-void start(char** environment) {
+void start(char** environment, int table_size) {
   notice_handler = act_on_notices;
   rousing_handler = be_roused;
   unseen_change_handler = follow_unseen_changes;
@@ -37,7 +37,7 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_HOMES=0")) placement_is_allowed = false;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
-  adopt_inherited_sockets();
+  adopt_inherited_sockets(table_size);
 }
 
 }  // namespace nearwire::guest

@@ -1,7 +1,7 @@
 // When a socket last got ring bytes, for TCP_INFO, and when its peer ended, for the order of events.
 #pragma once
 
-#include "guest/socket/socket.hpp"
+#include "guest/socket/peers_death.hpp"
 
 namespace nearwire::guest {
 
@@ -33,8 +33,8 @@ inline void stamp_end(const Socket& socket) {
 
 inline constexpr uint64_t kUnstampedEnd = UINT64_MAX;
 
-// The tick at which the peer did so, or the agent heard of its death, rounded up. kUnstampedEnd if it is only
-// known to have been killed, or else 0.
+// The tick at which the peer did so or died, rounded up. Without a ticket, a death counts from when the agent
+// heard of it. kUnstampedEnd if it is only known to have been killed, or else 0.
 inline uint64_t time_of_peers_end(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return socket.peer_ended_at;
@@ -43,6 +43,7 @@ inline uint64_t time_of_peers_end(const Socket& socket) {
   const channel::End& peers = peers_end(socket);
   if (peers.has_ended.load() == 0) {
     if (!socket.mapping->peer_in(socket.slot_index).has_died()) return 0;
+    if (const uint64_t exact = time_of_kernels_end(socket)) return exact;
     if (peers.ended_at.load() == 0) return kUnstampedEnd;
   }
   const uint32_t stamp = peers.ended_at.load();

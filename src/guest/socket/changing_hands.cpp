@@ -48,7 +48,7 @@ void await_agents_search(int descriptor, const wire::RecallSocket& request) {
   for (int chances = 0; chances < kChances && is_due();) {
     if (!is_agent_slow_to_read(&request, sizeof request) && !find_mark(descriptor, wire::kRecallMark))
       ++chances;
-    for (Patience patience(kAgentsSearch / 2); is_due() && patience.nap();) {
+    for (Patience patience(kHeirsLeastWait / kChances); is_due() && patience.nap();) {
     }
   }
 }

@@ -36,12 +36,23 @@ bool is_in_first_exchange(const Ticket& ticket) {
          ticket.sent + ticket.taken < kLongest;
 }
 
-// A write succeeds even if the network has stopped carrying the connection. Its probe would then end the
-// whole channel again and again.
-bool is_retransmitting(const Socket& socket) {
+bool is_older_than_network(const Ticket& ticket) {
+  return ticket.has_dialled != 0 && ticket.dialled_at <= mailbox->network_changed_at.load();
+}
+
+// Rings would carry bytes past a block until a probe had failed. Whichever way the packets are lost, one end
+// hears nothing, and a probe takes longer to fail than this silence. A connection that has stood unused
+// through a change of the network tries TCP first.
+bool may_be_blocked(Socket& socket, const Ticket& ticket) {
+  constexpr uint32_t kLongestSilenceMs = 100;
+  if (!socket.offering.is_old) {
+    socket.offering.is_old = !eager && is_older_than_network(ticket);
+    return socket.offering.is_old;
+  }
   tcp_info info{};
-  return socket.offering.is_old && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-         info.tcpi_retransmits != 0;
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);
+  const bool awaits_answer = info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0;
+  return info.tcpi_retransmits != 0 || (awaits_answer && info.tcpi_last_ack_recv > kLongestSilenceMs);
 }
 
 void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
@@ -84,8 +95,7 @@ class Taking {
     if (slot == kNoSlot) return false;
     enter_slot(socket_, mapping, slot, &ticket_);
     // A later change is told to the mailbox before the agent looks for the connections to probe.
-    if (ticket_.has_dialled != 0 && ticket_.dialled_at <= mailbox->network_changed_at.load())
-      ask_for_probe_if_quiet(socket_, 0);
+    if (is_older_than_network(ticket_)) ask_for_probe_if_quiet(socket_, 0);
     return true;
   }
 
@@ -164,7 +174,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
       if ((mapping->lane == lane) != wants_own_lane) continue;
       const uint64_t named = desks_named(*mapping, ticket.peers_name);
       if (named == 0 || mapping->shared->is_closed()) continue;
-      if (!std::exchange(has_channel, true) && is_retransmitting(socket)) return Claim::kLater;
+      if (!std::exchange(has_channel, true) && may_be_blocked(socket, ticket)) return Claim::kLater;
       has_lane |= wants_own_lane;
       if (!has_lane && lane != 0) ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
       if (!wants_own_lane && !has_waited_for_lane(socket.offering)) break;

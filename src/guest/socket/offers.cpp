@@ -88,6 +88,7 @@ uint32_t take_direct_calls(Socket& socket) {
 }
 
 void add_traffic(Offering& offering, uint64_t points) {
+  count_towards_busy(points);
   offering.traffic = std::min<uint64_t>(offering.traffic + points, UINT16_MAX);
 }
 
@@ -133,8 +134,12 @@ bool wants_slot(const Socket& socket) {
          socket.descriptor >= 0 && !(has_foreign_epoll_set.load() && socket.holders.may_be_shared());
 }
 
+bool must_get_busier(const Socket& socket) {
+  return may_end_with(socket) || (is_too_quiet() && !eager);
+}
+
 bool may_seek(const Socket& socket) {
-  return socket.is(State::kFresh) && wants_slot(socket) && !may_end_with(socket) &&
+  return socket.is(State::kFresh) && wants_slot(socket) && !must_get_busier(socket) &&
          (eager || !socket.offering.needs_agent || socket.offering.traffic >= points_for_agent(socket)) &&
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }
@@ -330,9 +335,9 @@ void allow_direct_calls(Socket& socket) {
     // If this call moved no bytes, it has sought nothing. A loop that always finds its socket empty at the
     // slow call must not be missed.
     const bool is_due = !has_tried && offering.traffic >= kPointsOfSecondRequest && may_seek(socket);
-    const uint32_t wanted = may_end_with(socket)   ? UINT32_MAX
-                            : offering.needs_agent ? points_for_agent(socket)
-                                                   : 0;
+    const uint32_t wanted = must_get_busier(socket) ? UINT32_MAX
+                            : offering.needs_agent  ? points_for_agent(socket)
+                                                    : 0;
     calls = is_due || wants_session(socket)          ? 0
             : wanted > offering.traffic              ? std::min(wanted - offering.traffic - 1, kBeforeAgent)
             : offering.slow_calls <= kFirstSlowCalls ? 0
@@ -352,7 +357,8 @@ bool wants_ticket() {
 void note_opening(Socket& socket, bool may_claim) {
   socket.offering.opened_at = rough_now();
   socket.offering.needs_agent = !may_claim && !eager;
-  if (!may_claim || (!socket.holders.dials() && forks_often() && !has_agent())) allow_direct_calls(socket);
+  if (!may_claim || is_too_quiet() || (!socket.holders.dials() && forks_often() && !has_agent()))
+    allow_direct_calls(socket);
 }
 
 void note_listener(Socket& socket, const Socket& listener) {
@@ -496,8 +502,9 @@ void judge_offer(Socket& socket) {
   Offering& offering = socket.offering;
   const uint64_t on_rings = uint64_t{socket.in.ring_calls} + socket.out.ring_calls +
                             (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
-  const uint64_t points =
-      offering.traffic + take_direct_calls(socket) + on_rings + (on_rings != 0 ? kPointsOfFirstExchange : 0);
+  const uint64_t uncounted = take_direct_calls(socket) + on_rings;
+  count_towards_busy(uncounted);
+  const uint64_t points = offering.traffic + uncounted + (on_rings != 0 ? kPointsOfFirstExchange : 0);
   const int64_t now = rough_now();
   const bool was_brief = now - offering.opened_at < kSecond;
   if (was_brief && on_rings < kPointsToRepayAgent && offering.next_level > level.get())

@@ -156,8 +156,8 @@ long show_linger(Socket& socket, const Call& call) {
 void show_error(Socket& socket, const Call& call) {
   int error = static_cast<int>(-take_held_error(socket));
   if (error == 0 && copy(&error, pointer<void>(call.arg[3]), sizeof error))
-    error =
-        error == ECONNRESET && has_peer_closed(socket) ? 0 : static_cast<int>(-as_reported(socket, -error));
+    error = static_cast<int>(error == ECONNRESET && has_peer_closed(socket) ? -take_held_error(socket)
+                                                                            : -as_reported(socket, -error));
   overwrite_value(call, error);
 }
 
@@ -268,7 +268,7 @@ long get_peer_name(Socket& socket, const Call& call) {
   if (has_bytes_at_stake(socket)) catch_up_on_end(socket);
   const long result = make(call);
   if (result != -ENOTCONN || socket.has(Fact::kShutForWriting) || !has_peer_closed(socket)) return result;
-  return get_closed_peers_name(call);
+  return socket.has(Fact::kShutForWriting) ? result : get_closed_peers_name(call);  // by a late write
 }
 
 // Bytes that arrive after a shutdown of both directions would reset the connection.

@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 
 #include "guest/link/notices.hpp"
+#include "guest/socket/claims.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/run.hpp"
 #include "guest/socket/tcp_state.hpp"
@@ -14,7 +15,8 @@ namespace {
 // By its own count, which it gives after each read of its kernel's queue.
 bool has_peer_read_everything(const Socket& socket, channel::Slot& slot) {
   const channel::Ring& outgoing = socket.outgoing(slot);
-  return !has_unread(outgoing) && socket.out.tcp.known && outgoing.tcp_taken.load() == socket.out.tcp.bytes;
+  return socket.out.tcp.known && outgoing.tcp_taken.load() == socket.out.tcp.bytes &&
+         (!has_unread(outgoing) || has_written_behind_end(socket));
 }
 
 uint32_t recalled_and_taken(const Socket& socket, const channel::Ring& incoming) {
@@ -32,9 +34,23 @@ bool has_had_others_bytes(const Socket& socket) {
          arrived != socket.in.tcp.bytes + queued_bytes(socket.descriptor, FIONREAD);
 }
 
-// Of a killed peer. The agent's word on its heirs follows the reset.
+// Nanoseconds since the peer's FIN or reset came, or 0 if there is none or the socket has no ticket.
+int64_t time_since_end(const Socket& socket) {
+  return static_cast<int64_t>(ask_for_ticket(socket.descriptor, wire::Question::kLook).ended_ago);
+}
+
+bool has_peer_written_just_before_end(const Socket& socket) {
+  return !socket.mapping->joins_two_kernels &&
+         stamp_of(socket.in.ring.ring()) > ticks_ago(time_since_end(socket) + kHeirsLeastWait / 2);
+}
+
+// Of a killed peer. No heir gives up so soon after its last write. Otherwise only the agent can tell, and its
+// word follows the reset.
 bool may_have_chosen_reset(Socket& socket) {
   const Atomic<uint8_t>& resets = peers_end(socket).always_resets;
+  if (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
+      has_peer_written_just_before_end(socket))
+    return false;
   const channel::Desk& peer = socket.mapping->peer_in(socket.slot_index);
   while (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
          (peer.state.load() & channel::Desk::kCleared) == 0 && socket.mapping->nap_within_ration()) {
@@ -55,6 +71,24 @@ uint32_t as_after_fin(const Socket& socket, uint32_t events) {
 
 }  // namespace
 
+// A thread that is held up between its two clocks gets too late a time, so it takes the best of a few.
+uint64_t time_of_kernels_end(const Socket& socket) {
+  constexpr int kTries = 3;
+  uint64_t earliest = UINT64_MAX;
+  for (int tries = 0; tries < kTries; ++tries) {
+    const int64_t ago = time_since_end(socket);
+    if (ago == 0) return 0;
+    earliest = std::min(earliest, ticks_ago(ago));
+  }
+  return earliest;
+}
+
+// A stamp is taken before its write.
+bool has_written_behind_end(const Socket& socket) {
+  const uint64_t ended_at = time_of_kernels_end(socket);
+  return ended_at != 0 && stamp_of(socket.out.ring.ring()) > ended_at;
+}
+
 // A reset that answers a probe may come from a crashed VM's successor.
 bool has_peer_closed(Socket& socket) {
   if (socket.has(Fact::kPeerHasClosed)) return true;
@@ -68,6 +102,7 @@ bool has_peer_closed(Socket& socket) {
       !socket.mapping->has_peer_been_killed(socket.slot_index) || may_have_chosen_reset(socket))
     return false;
   socket.note(Fact::kPeerHasClosed);
+  if (has_unread(socket.outgoing(*slot))) note_write_to_closed_peer(socket);
   post_news(socket, SocketNews::kUnsettled);
   return true;
 }
@@ -134,7 +169,7 @@ uint32_t events_after_death(Socket& socket, uint32_t events) {
                           channel::Tail{incoming.tail.load()}.sealed();
   if (!may_be_fin || has_peer_announced_end(socket) || !has_ended() || has_peer_announced_end(socket))
     return events;
-  const bool is_lost = has_bytes_at_stake(socket);
+  const bool is_lost = has_bytes_at_stake(socket) && !has_written_behind_end(socket);
   end_rings_at_next_call(socket);
   return events | (is_lost ? POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM | POLLRDHUP | POLLERR | POLLHUP : 0);
 }

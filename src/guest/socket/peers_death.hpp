@@ -13,6 +13,16 @@
 
 namespace nearwire::guest {
 
+// A killed writer's child waits so long for the agent, before it resets a connection whose run is open.
+inline constexpr int64_t kHeirsLeastWait = 2 * kSecond;
+
+// The tick at which the peer's FIN or reset came, or a slightly later one. 0 unless a ticket shows that.
+uint64_t time_of_kernels_end(const Socket& socket);
+
+// With the slot. Whether the outgoing ring's unread bytes were all written after the peer's FIN or reset had
+// come, so that the peer did not die on them.
+bool has_written_behind_end(const Socket& socket);
+
 // For a socket that the kernel has closed. Whether that stands for the peer's FIN. If so, it is noted as
 // Fact::kPeerHasClosed, and stays so until the program writes or shuts down.
 bool has_peer_closed(Socket& socket);

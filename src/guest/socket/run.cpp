@@ -7,6 +7,7 @@
 #include "guest/socket/echo.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/patience.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "protocol/wire/recall.hpp"
@@ -78,7 +79,7 @@ bool has_reader_died_on_bytes(const Socket& socket, int descriptor) {
          !socket.has(Fact::kHasFailed) && socket.error.load() == 0 &&
          (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) != 0 &&
          (queued_bytes(descriptor, SIOCOUTQ) != 0 || tcp_state(descriptor) == TcpState::kClosed) &&
-         has_fin(socket, descriptor);
+         has_fin(socket, descriptor) && !has_written_behind_end(socket);
 }
 
 void report_dead_reader(Socket& socket, int descriptor) {

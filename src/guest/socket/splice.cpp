@@ -35,9 +35,10 @@ bool is_for_kernel_only(long file) {
 }
 
 // TCP sends a file with no copy. A ring makes up for its copy only while the bytes stay in the cache, which
-// several large files at once do not (journal/large-files.md).
+// several large files at once do not (journal/large-files.md). The one that came first then leaves too.
 bool would_crowd_rings(Socket& socket, const Call& call) {
   static Socket* last_sender;
+  static int64_t crowded_until;
   struct stat file {};
   if (!socket.is(State::kRing) || call.arg[3] < channel::kLargeBurstBytes ||
       sys(SYS_fstat, call.arg[1], &file) != 0 || file.st_size < channel::kLargeBurstBytes)
@@ -45,7 +46,8 @@ bool would_crowd_rings(Socket& socket, const Call& call) {
   const Locked locked(process_lock);
   const Socket* other = last_sender != &socket ? last_sender : nullptr;
   channel::Slot* slot = other != nullptr ? other->slot.load() : nullptr;
-  if (slot != nullptr && has_unread(other->outgoing(*slot))) return true;
+  if (slot != nullptr && has_unread(other->outgoing(*slot))) crowded_until = rough_now() + 10 * kSecond;
+  if (rough_now() < crowded_until) return true;
   last_sender = &socket;
   return false;
 }

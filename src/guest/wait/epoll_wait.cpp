@@ -104,9 +104,9 @@ class Wait {
     set_.lock.lock();
   }
 
-  // True if something has come, or the kernel is due.
+  // True if something has come, or the kernel is due. A set keeps its channels after its last ring has gone.
   bool spin(Spinner& spinner) {
-    if (set_.word_count == 0 || !spinner.is_allowed()) return false;
+    if (set_.guests_watches == 0 || set_.word_count == 0 || !spinner.is_allowed()) return false;
     const auto is_marked = [](const ScannedWord& word) { return word.marks->load() != 0; };
     bool has_news = false;
     set_.lock.unlock();

@@ -222,8 +222,10 @@ bool claims(Watch& watch, uint32_t events) {
          !has_missed_arrivals(watch, socket) && is_echo(socket, watch, (watch.events & kWritable) != 0);
 }
 
-// When the peer's FIN came at the latest, or 0. The kernel dates the last segment, to a tick of its clock.
+// When the peer's FIN came at the latest, or 0. Without a ticket, the kernel dates only the last segment, to
+// a tick of its clock.
 uint64_t time_of_fin(const Socket& socket) {
+  if (const uint64_t exact = time_of_kernels_end(socket)) return exact;
   constexpr int64_t kLongestTick = 10 * kMillisecond;
   tcp_info info{};
   get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);

@@ -139,6 +139,7 @@ struct Mailbox {
   PortRanges tcp_ports;
   Atomic<uint32_t> keeps_first_exchange;  // on TCP
   Atomic<uint64_t> network_changed_at;    // the host's, its own or a peer's. Like nearwire_ticket::dialled_at
+  Atomic<uint32_t> is_crowded;            // so only busy processes get rings (guest/link/meeting.hpp)
 
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);

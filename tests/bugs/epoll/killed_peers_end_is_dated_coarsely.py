@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: epoll can report ring bytes ahead of a killed peer's end of file if they come before the agent has heard of the death.
+# Fault: On a connection with no ticket, as under QEMU, epoll can report ring bytes ahead of a killed peer's end of file if they come before the agent has heard of the death.
 # Harm: results
 # Rank: 45
-# Why: The kernel does not date a reset, and dates a FIN only to a tick of its clock.
+# Why: Without a ticket the kernel does not date a reset, and dates a FIN only to a tick of its clock.
 """One connection's peer is killed, and another then gets ring bytes at once. The agent is frozen meanwhile, as a
 late one would be. The kernel reports the end first.
 
@@ -37,4 +37,4 @@ def main():
     return "bytes" in came
 
 
-run(main)
+run(main, options=["--set", "cgroup="])

@@ -1,33 +1,32 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A process that has forked since it made a connection is killed while the agent is away or slow. Its peer reads every byte, and then a reset in place of the end of file.
-# Harm: results
-# Rank: 62
-# Why: The reset could be a child's, and only the agent sees that it came with the death.
-"""In `control` the agent runs. The reader is stopped meanwhile, so that a slow agent has its time."""
+# Status: fixed
+"""A process that has forked writes, and is killed while the agent is frozen. Its peer must read every byte and then the end of
+file, even if it looks only after a child could have given up.
+"""
 
 import signal
+import time
 
-from rig.commands import nw, until
-from rig.lab import status
-from rig.pair import CONTROL, End, connect, run
-from rig.verdict import need
+from rig.commands import nw
+from rig.pair import End, connect, run
+from rig.verdict import Missed, need
 
 
 def main():
     reader, writer = End("vm0"), End("vm1")
     connect(reader, writer)
     writer("os.fork() or os._exit(0)\nos.wait()")
-    CONTROL or nw("lab", "pause", "host0")
+    nw("lab", "pause", "host0")
+    began = time.monotonic()
     writer("c.send(bytes(100))")
     reader.p.send_signal(signal.SIGSTOP)
     writer.kill()
-    if CONTROL:
-        until(lambda: status()["channels"] == 0, 20, "the seal")
-        nw("lab", "migrate", "vm0", "host1")  # which waits for the seal's errands
+    if time.monotonic() - began > 0.8:
+        raise Missed("the writer had become a quiet one")
+    time.sleep(2.5)
     reader.p.send_signal(signal.SIGCONT)
     came = [reader("c.recv(100)"), reader("c.recv(100)")]
-    CONTROL or nw("lab", "resume", "host0")
+    nw("lab", "resume", "host0")
     print("expected: [100, 'EOF']\ncame:    ", came)
     need(came[0] == 100, "that is a worse bug than this one")
     return came[1] != "EOF"

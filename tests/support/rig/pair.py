@@ -152,9 +152,9 @@ def obey():
     os._exit(0)
 
 
-def run(main, eager=False):
-    """`main` returns whether the bug showed."""
+def run(main, eager=False, options=()):
+    """`main` returns whether the bug showed. `options` are those of `lab up`."""
     if "role" in sys.argv:
         obey()
     os.environ |= {"NEARWIRE_EAGER": "1"} if eager else {}
-    conclude_in_lab(lambda: int(main()), 2, 2)
+    conclude_in_lab(lambda: int(main()), 2, 2, *options)

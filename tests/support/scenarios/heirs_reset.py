@@ -24,8 +24,9 @@ def result_of_splice(is_outside_nearwire):
     reader, writer = End("vm0"), End("vm1")
     connect(reader, writer)
     agent = status()
-    for blow in signal.SIGSTOP, signal.SIGKILL:
-        os.kill(agent["pid"], blow), os.kill(agent["worker_pid"], blow)
+    os.kill(agent["pid"], signal.SIGSTOP), os.kill(agent["worker_pid"], signal.SIGSTOP)
+    # The worker first, since it dies with its supervisor.
+    os.kill(agent["worker_pid"], signal.SIGKILL), os.kill(agent["pid"], signal.SIGKILL)
     writer("c.send(bytes(100))")
     need_ring_bytes(reader)
     splicer = reader("os.fork() and os._exit(0)\nos.getpid()")

@@ -79,6 +79,13 @@ def slow_down_links():
     os.environ["LD_PRELOAD"] = "/run/slow.so"
 
 
+def lose_pings(vm, count):
+    vm.sh(
+        "nft 'table ip lose { chain in { type filter hook prerouting priority 0;"
+        f" icmp type echo-request numgen inc mod 100000 < {count} drop; }}; }}'"
+    )
+
+
 def read_after_cut(seconds, lost_pings=0):
     """A server exits on 2 MB while its reader's VM is cut off, with its carrier up. True if all of them come."""
     one, two = Host(1), Host(2)
@@ -90,10 +97,7 @@ def read_after_cut(seconds, lost_pings=0):
         " chain in { type filter hook prerouting priority 0; ip saddr @now drop; }; }'"
     )
     if lost_pings:
-        server.sh(
-            "nft 'table ip lose { chain in { type filter hook prerouting priority 0;"
-            f" icmp type echo-request numgen inc mod 100000 < {lost_pings} drop; }}; }}'"
-        )
+        lose_pings(server, lost_pings)
     server.process.kill()
     end = client("outcome('c', 30)")
     print(f"expected: {WHOLE}; came:", end and end[0])

@@ -89,12 +89,6 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   }
 
   SweepOrders orders;
-  // Any listing reads the answers of all peers, in its scope or not.
-  for (const auto& [peer, asked] : listing.ping_questions) {
-    if (const auto open = cases_.find(peer); open != cases_.end() && open->second.times_pings)
-      orders.for_node.push_back(
-          {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = asked});
-  }
   std::vector<Sockets> to_ask;
   for (auto& [peer, sockets] : by_peer) {
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
@@ -117,6 +111,12 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     }
     open.planned = open.due;
     if (open.due == kForever) cases_.erase(peer);
+  }
+  // Any listing reads the answers of all peers, in its scope or not.
+  for (const auto& [peer, asked] : listing.ping_questions) {
+    if (const auto open = cases_.find(peer); open != cases_.end() && open->second.times_pings)
+      orders.for_node.push_back(
+          {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = asked});
   }
   ask(to_ask, orders);
   return orders;
@@ -184,11 +184,7 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   Ruling& ruling = hearing.ruling;
   OpenCase& open = hearing.open;
   note_elders(hearing);
-  open.times_pings = ruling.wants_ping;
-  if (ruling.wants_ping) {
-    orders.pings.push_back(peer);
-    hearing.look_again(hearing.now + kTick);
-  }
+  ping_for_host(peer, hearing, orders);
   if (ruling.needs_claim) spare_unclaimed(sockets, hearing, orders);
   // An answer before this would look like the dead VM's last words, and the next would come 500 ms later.
   if (const Time first_question = ruling.reset_before + kGrain; hearing.now < first_question) {
@@ -214,6 +210,23 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   sample(peer, hearing, orders);
   give_verdicts(hearing, orders);
   return asks;
+}
+
+// Whatever has the address answers a ping, and that may be a next owner on another host. So the answers count
+// only once the connection that had been silent longest has answered too.
+void SweepPlanner::ping_for_host(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  OpenCase& open = hearing.open;
+  open.times_pings = false;
+  if (!hearing.ruling.wants_ping) return open.sponsor.reset();
+  orders.pings.push_back(peer);
+  hearing.look_again(hearing.now + kTick);
+  if (!open.sponsor)
+    open.sponsor = {(*std::ranges::min_element(hearing.sockets, heard_earlier))->cookie, hearing.now};
+  for (const ListedSocket* socket : hearing.sockets) {
+    if (socket->cookie != open.sponsor->first || socket->connecting || socket->finished) continue;
+    open.times_pings = socket->heard && *socket->heard + hearing.listing.lag + kGrain >= open.sponsor->second;
+    if (!open.times_pings) orders.pleas.insert(orders.pleas.end(), kPleasForOne, socket);
+  }
 }
 
 // A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having
@@ -307,6 +320,8 @@ void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, He
     const bool is_elder = open.elders.contains(socket->cookie);
     const bool was_there = is_elder && open.noted <= open.death + kPromptNote;
     if (socket->heard < ruling.reset_before || was_there) continue;
+    // It may be a next owner's, which a paused VM cannot ask.
+    hearing.ruling.rests_on_asking |= !is_elder;
     if ((socket->spoke >= ruling.successor_from && !socket->has_bytes_to_send) ||
         (open.was_vacant && !is_elder) || socket->heard > open.death + kLongestDrain)
       open.strangers.insert(socket->cookie);
@@ -333,6 +348,9 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
     hearing.look_for_link();
     if (now < open.unplugged + kAskingThroughACut) ruling.answered_until = kNever;
   }
+  // Questions whose silence was excused until a next owner came do not count against that one.
+  if (open.unanswered_since && *open.unanswered_since + kAskingThroughACut + kTick < succeeded)
+    open.unanswered_since = now;
   const bool has_spoken = heard >= ruling.reset_before;
   const Time wait =
       has_spoken || ruling.vacant_since == kNever || ruling.owes_bytes() ? kAskingThroughACut : kTick;

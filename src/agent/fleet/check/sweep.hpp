@@ -134,6 +134,8 @@ class SweepPlanner {
     Time unheard = kNever;           // when the address was last found with no sign of life
     Time query_before = kNever;      // a socket last heard before this may have missed its reset
     int looks_to_trust_link = 0;
+    std::optional<std::pair<uint64_t, Time>>
+        sponsor{};  // the cookie of the socket that backs the pings, and its first question
     bool times_pings = false;
     Queries queries{};
     int challenges = 0;
@@ -178,6 +180,7 @@ class SweepPlanner {
   // Returns whether a sample of the sockets is to be asked.
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
+  static void ping_for_host(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void note_elders(Hearing& hearing);
   static void ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,

@@ -162,8 +162,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
       reviews_from_ = std::max(reviews_from_, now) + std::min(kRestPerReview * (now - began), kErrorDue);
     if (std::exchange(vm->state, Member::State::kResting) == Member::State::kBehind) return wake(vm);
     if (next == kForever || is_stopped_) return;
-    timers_.emplace(vm->next_step = next, vm);
-    changed_.notify_one();
+    if (timers_.emplace(vm->next_step = next, vm); timers_.begin()->second == vm) changed_.notify_one();
   }
 
   void review_next(Time now) {

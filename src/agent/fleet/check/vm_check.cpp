@@ -146,7 +146,7 @@ void VmCheck::silence(const Crash& crash) {
   context_->dead.add(had, are_all, steady_now(), delivering_);
   bool has_carrier = true;
   try {
-    if (has_bytes_left) await_first_answer();
+    await_first_answer();
     has_carrier = territory_.has_carrier();
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});
