@@ -9,6 +9,7 @@
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/refill.hpp"
 #include "guest/socket/resetting.hpp"
+#include "guest/socket/slot_marks.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
@@ -173,7 +174,7 @@ void hand_over(Socket& socket, Patience& patience) {
     if (const Locked locked(process_lock); socket.slot.load() != nullptr) fail_if_bytes_are_stranded(socket);
     const Locked locked(process_lock);
     settle(socket);
-    if (socket.slot.load() != nullptr) remove_slot_marks(socket);
+    if (socket.slot.load() != nullptr) remove_spent_marks(socket, wire::Look::kLast);
   }
   if (may_lack_ring_bytes(socket) && (poll_now(socket.descriptor, 0) & POLLERR) == 0)
     reset_connection(socket, socket.descriptor);

@@ -79,8 +79,10 @@ Census Holders::count_others(int descriptor) const {
     return Census::kBeyondProof;
   if (has_changed_hands_) return Census::kChangedHands;
   if (!has_relatives_) return Census::kAlone;
-  // In this order, because a relative sets the second before it loses its own mark.
-  const bool is_shared = is_idle_ || find_mark(descriptor, wire::kHolderMark);
+  // In this order, because a relative sets the second before it loses its own mark. An agent that has a
+  // relative's last run in hand may yet remove a slot's marks.
+  const bool is_shared =
+      is_idle_ || find_mark(descriptor, wire::mark_fields(wire::kHolderMark, wire::kRecallMark));
   if (find_mark(descriptor, wire::kHandedOnMark)) return Census::kChangedHands;
   return is_shared ? Census::kShared : Census::kAlone;
 }

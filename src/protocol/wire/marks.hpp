@@ -42,7 +42,8 @@ inline constexpr MarkField kRecallMark = mark_field(2);
 // Lasting: a relative has handed the socket on, so the kHolderMarks do not show all its users.
 inline constexpr MarkField kHandedOnMark = mark_field(4);
 // Lasting: a holder has a slot. The first byte goes once its rings are sealed and its own run is over, and
-// another holder may then write. The second goes once the kernel has all that it was sent.
+// another holder may then write. The second goes once the peer's run can bring the kernel no more.
+// slot_marks.hpp decides both.
 inline constexpr MarkField kRingsMark{mark_field(9).start, 2};
 inline constexpr MarkField kWritingRingMark{kRingsMark.start, 1};
 // Lasting, and set with those: a holder's ring may have bytes that the kernel lacks. Only a guest that has
@@ -52,6 +53,9 @@ inline constexpr MarkField kSlotMarks{kRingsMark.start, kRingsMark.length + kRin
 // Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.
 // That program removes the one whose number is twice its process id.
 inline constexpr MarkField kInheritedMark = mark_field(10);
+// Lasting: a holder has closed the socket on bytes that had yet to reach the kernel, and set it to reset on
+// close. The next to join undoes that. The number stands for the program's own linger.
+inline constexpr MarkField kUnreadMark = mark_field(11);
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.
