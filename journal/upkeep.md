@@ -19,7 +19,8 @@ also pays a reading of the time-stamp counter. Both stay within the limits of `t
 | Send buffer | Four times the largest burst that the peer has read, at a spill. It is at least what a small pool has kept out of the ring |
 | Keepalive | Turned off and on, four times in each idle period, if the peer has read or written. Not [under a long `TCP_USER_TIMEOUT`](bugs/short_pause_ends_connection_with_user_timeout.md) |
 
-A burst is what is read between two upkeeps.
+For the receive buffer, a burst is what is read between two upkeeps. For the send buffer it is
+[a row of writes that lacked room](bugs/stalled_clients_of_long_replies_get_server_killed.md).
 
 ## Options
 

@@ -19,6 +19,13 @@ struct Peak {
   uint64_t most;
 };
 
+// The latest writes that have lacked room in the ring. Positions count the whole stream, modulo 2^32.
+struct Burst {
+  uint32_t from;       // what the peer had read when it began
+  uint32_t size;       // up to the end of its last write
+  uint32_t most_read;  // of this one or any before
+};
+
 // See rerouting.hpp.
 struct Rerouting {
   uint32_t taken_origin;  // the kernel's counter less the socket's count, as of learning that
@@ -51,6 +58,7 @@ struct Flow {
 
   // Under the sending turn.
   Peak sent;
+  Burst burst;
   uint32_t send_buffer;   // its size at the last look, or UINT32_MAX if it is not to be widened
   uint32_t most_in_ring;  // the limit that its ring would have with any send buffer
   uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty

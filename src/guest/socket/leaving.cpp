@@ -11,6 +11,7 @@
 #include "guest/socket/refill.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/resetting.hpp"
+#include "guest/socket/slot_marks.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/recall.hpp"
@@ -77,9 +78,9 @@ void leave_slot(Socket& socket) {
     take_reset_for_fin(socket);
     share_peers_close(socket);
   }
-  // A process that has let go of its host has removed the marks, and these would be a relative's.
   if (!pass_recalled(socket)) expect_true_edge(socket);  // since no watch can learn how far the ring had come
-  if (!socket.holders.is_idle() && !socket.is_wound_down) remove_slot_marks(socket);
+  // A process that has let go of its host has removed the marks, and these would be a relative's.
+  if (!socket.holders.is_idle() && !socket.is_wound_down) remove_spent_marks(socket, wire::Look::kLast);
   give_up_end(socket);
   let_go_of_slot(socket);
 }
@@ -112,9 +113,7 @@ bool try_to_end_run(Socket& socket) {
 
 // Other holders wait for the marks to go (changing_hands.hpp).
 void show_progress_to_holders(Socket& socket) {
-  if (socket.holders.has_relatives())
-    remove_lasting_marks(socket.descriptor,
-                         has_unread(incoming_of(socket)) ? wire::kWritingRingMark : wire::kSlotMarks);
+  if (socket.holders.has_relatives()) remove_spent_marks(socket, wire::Look::kAgain);
 }
 
 bool may_wind_down(const Socket& socket) {
@@ -127,7 +126,7 @@ void wind_down(Socket& socket) {
   if (socket.is_wound_down || has_unread(incoming_of(socket)) || has_unread(socket.out.ring.ring()) ||
       has_map_sent_in_run(socket) || end_run(socket) != Recall::kDone)
     return;
-  remove_slot_marks(socket);
+  remove_spent_marks(socket, wire::Look::kLast);
   socket.is_wound_down = true;
 }
 
@@ -153,13 +152,6 @@ void drain(Socket& socket) {
 }
 
 }  // namespace
-
-void remove_slot_marks(const Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
-  const bool has_bytes = slot != nullptr && has_unread(socket.incoming(*slot)) &&
-                         !(is_frozen(socket.incoming(*slot)) && peers_end(socket).run() == Run::kNone);
-  remove_lasting_marks(socket.descriptor, has_bytes ? wire::kRingsMark : wire::kSlotMarks);
-}
 
 bool slot_is_spent(const Socket& socket) {
   const channel::Slot* slot = socket.slot.load();

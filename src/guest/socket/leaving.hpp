@@ -19,9 +19,6 @@ enum class Cause {
 // For a socket with a slot: whether neither of its rings will ever take a byte again. Needs no lock.
 bool slot_is_spent(const Socket& socket);
 
-// Once its rings are sealed and its own run is over. Needs no lock.
-void remove_slot_marks(const Socket& socket);
-
 // These take process_lock, so no lock may be held.
 
 void lock_and_end_rings(Socket& socket, Cause cause);

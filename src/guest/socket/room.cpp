@@ -52,21 +52,51 @@ constinit Setting usual_most_unsent("/proc/sys/net/ipv4/tcp_notsent_lowat", UINT
 // The kernel charges a buffer for each packet's overhead too, and calls a socket writable only while a third
 // of it is free.
 constexpr uint32_t kEighthsForRing = 5;
+// About what TCP takes for a reader that has read nothing.
+constexpr uint32_t kUnearnedBytes = 128 << 10;
+
+// No packet has more than half the peer's largest window, and small ones cost more than their bytes again.
+uint32_t eighths_for_ring(int descriptor) {
+  constexpr uint64_t kOverhead = 1280;
+  tcp_info info{};
+  if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, info)) return kEighthsForRing;
+  const uint64_t packet = std::max(info.tcpi_snd_mss, info.tcpi_snd_wnd / 2);
+  return std::clamp<uint32_t>(8 * packet / (packet + kOverhead), 1, kEighthsForRing);
+}
+
+// Before a write of `bytes` that lacks room. Returns the longest such burst that the peer has read.
+uint32_t note_burst(Socket& socket, size_t bytes) {
+  constexpr uint32_t kLongestBurst = 64 << 20;
+  Burst& burst = socket.flow.burst;
+  const auto read = static_cast<uint32_t>(read_by_peer(socket) + socket.out.ring.ring().tcp_taken.load());
+  const auto written =
+      static_cast<uint32_t>(socket.out.ring_bytes - socket.flow.recalled_bytes + socket.out.tcp.bytes);
+  const uint32_t taken = std::max(static_cast<int32_t>(read - burst.from), 0);
+  burst.most_read = std::max(burst.most_read, std::min(taken, burst.size));
+  if (taken >= burst.size) burst.from = read;
+  burst.size = std::min<uint64_t>(uint64_t{written - burst.from} + bytes, kLongestBurst);
+  return burst.most_read;
+}
 
 void set_ring_limit(Socket& socket, uint32_t bytes) {
   constexpr uint32_t kLeastLimit = 1024;
   socket.out.limit = std::max(std::min(bytes, socket.flow.most_in_ring), kLeastLimit);
 }
 
-void widen_to(Socket& socket, uint64_t earned) {
+// To `least` bytes, or to what a ring of `ring_bytes` needs.
+void widen_to(Socket& socket, uint64_t least, uint64_t ring_bytes) {
   constexpr int64_t kBetweenRequests = 10 * kMillisecond;
   Flow& flow = socket.flow;
-  if (earned <= flow.send_buffer || rough_now() < flow.widen_at) return;
+  if (flow.send_buffer == UINT32_MAX || (least <= flow.send_buffer && ring_bytes <= socket.out.limit) ||
+      rough_now() < flow.widen_at)
+    return;
+  const uint32_t eighths = eighths_for_ring(socket.descriptor);
+  const uint64_t earned = std::max(least, (ring_bytes / eighths + 1) * 8);
   const uint32_t greatest = greatest_automatic_buffer.get();
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
   const bool is_automatic = !kSendBuffer.is_locked(socket.descriptor);
   const uint32_t size = is_automatic ? kSendBuffer.grow_towards(socket.descriptor, wanted) : 0;
-  if (is_automatic) set_ring_limit(socket, size / 8 * kEighthsForRing);
+  if (is_automatic) set_ring_limit(socket, size / 8 * eighths);
   flow.send_buffer = is_automatic && size + 1 < greatest ? size : UINT32_MAX;
   flow.wanted_buffer.store(flow.send_buffer < wanted ? wanted : 0);
   if (flow.send_buffer >= wanted) return;
@@ -92,7 +122,7 @@ void load_ring_limit(Socket& socket) {
 }
 
 void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t unsent) {
-  socket.flow.most_in_ring = unsent != 0 ? std::min(kRingBytes, unsent) : kRingBytes;
+  socket.flow.most_in_ring = std::min(kRingBytes, unsent != 0 ? unsent : usual_most_unsent.get());
   set_ring_limit(socket, is_locked ? size / 4 : size / 8 * kEighthsForRing);
   socket.out.kernel_has_room.store(false);
   socket.flow.wanted_buffer.store(0);
@@ -101,17 +131,17 @@ void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t u
 
 void widen_for_ring(Socket& socket, size_t bytes) {
   const uint64_t burst = std::bit_ceil(2 * (uint64_t{socket.out.ring.unread()} + bytes));
-  const uint64_t limit = std::min<uint64_t>(burst, socket.flow.most_in_ring);
-  if (limit > socket.out.limit) widen_to(socket, (limit / kEighthsForRing + 1) * 8);
+  if (burst <= socket.out.limit) return;
+  const uint32_t earned = std::max(std::bit_ceil(2 * note_burst(socket, bytes)), kUnearnedBytes);
+  widen_to(socket, 0, std::min<uint64_t>(burst, std::min(earned, socket.flow.most_in_ring)));
 }
 
 // The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
 // is faster on rings than the kernel's tuning, so a socket takes a whole ring's worth in any case.
 void widen_send_buffer(Socket& socket, size_t bytes) {
-  Flow& flow = socket.flow;
-  flow.sent.note(read_by_peer(socket));
+  const Flow& flow = socket.flow;
   if (unread_on_tcp(socket) + socket.out.ring.unread() + bytes > flow.send_buffer / 2)
-    widen_to(socket, std::max<uint64_t>(std::bit_floor(4 * flow.sent.most), flow.most_in_ring));
+    widen_to(socket, std::max(std::bit_floor(4 * note_burst(socket, bytes)), flow.most_in_ring), 0);
 }
 
 void ask_to_widen(Socket& socket) {

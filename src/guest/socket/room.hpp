@@ -5,6 +5,7 @@
 // TCP's would. A stream that is faster than its reader stays on TCP until the reader has caught up.
 //
 // A ring holds no more than the send buffer would take of it, so that buffer grows with the ring's bursts.
+// A program's memory is charged for it, so only a burst that the peer has read counts.
 //
 // The functions that take a socket need its sending turn, and a slot.
 #pragma once
@@ -30,12 +31,14 @@ inline uint32_t unread_on_tcp(const Socket& socket) {
   return socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load();
 }
 
-// Of all that the socket has written to rings.
+// Of all that the socket has written to rings, and not recalled.
 inline uint64_t read_by_peer(const Socket& socket) {
-  return socket.out.ring_bytes - std::min<uint64_t>(socket.out.ring.unread(), socket.out.ring_bytes);
+  const uint64_t kept = socket.out.ring_bytes - socket.flow.recalled_bytes;
+  return kept - std::min<uint64_t>(socket.out.has_run ? socket.out.ring.unread() : 0, kept);
 }
 
-// Before `bytes` are added to the ring. Raises its limit if they would take it past the half.
+// Before `bytes` are added to the ring. Raises its limit if they would take it past the half, but
+// beyond 128 KiB only to twice the longest burst that the peer has read.
 void widen_for_ring(Socket& socket, size_t bytes);
 
 // Before a spill of `bytes`. The kernel grows a send buffer with the bursts that it has delivered, so after
