@@ -9,12 +9,13 @@ A model, working as a tester of the draft of 0.6.0, found it.
 Two more counts erred the same way. Recalled bytes counted as read, and thousands of short replies within 4 ms counted as one burst.
 
 **Fix.** A burst is now a row of writes that lacked room, and it counts only as far as the peer has read it, from the ring or from TCP.
-A ring grows to twice the longest such burst, or to 128 KiB without one. The buffer grows to four times that burst at a spill.
-A long write looks again whenever its reader has made room, so a stream doubles its ring as TCP's slow start would.
+The buffer passes 1 MiB only up to about four times the longest such burst, for the ring as at a spill.
+Until then the ring takes up to seven eighths of it, in place of five. The server now peaks at 49 MiB, as under 0.5.0.
 
-**What it costs.** A connection's first reply of over 128 KiB spills, unless its reader keeps up.
+**What it costs.** A connection's first reply spills at 896 KiB, in place of 1 MiB.
 
-**What was kept.** A spill still gives any socket 1 MiB, which is more than TCP gives a stalled one.
-[Without that](../upkeep.md#options) Redis cut off a subscriber that TCP keeps.
+**What failed.** A first try held a ring to 128 KiB until its reader had read more. That saved no memory, because a spill gives any
+socket 1 MiB, and it sent every first long reply over TCP.
+[Without that 1 MiB](../upkeep.md#options) Redis cut off a subscriber that TCP keeps.
 
 **Test.** `tests/bugs/memory/stalled_clients_of_long_replies_get_server_killed.py`.

@@ -52,16 +52,15 @@ constinit Setting usual_most_unsent("/proc/sys/net/ipv4/tcp_notsent_lowat", UINT
 // The kernel charges a buffer for each packet's overhead too, and calls a socket writable only while a third
 // of it is free.
 constexpr uint32_t kEighthsForRing = 5;
-// About what TCP takes for a reader that has read nothing.
-constexpr uint32_t kUnearnedBytes = 128 << 10;
 
-// No packet has more than half the peer's largest window, and small ones cost more than their bytes again.
-uint32_t eighths_for_ring(int descriptor) {
+// How much of a buffer a recall can fill. No packet has more than half the peer's largest window, and small
+// ones cost more than their bytes again.
+uint32_t eighths_that_fit(int descriptor) {
   constexpr uint64_t kOverhead = 1280;
   tcp_info info{};
   if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, info)) return kEighthsForRing;
   const uint64_t packet = std::max(info.tcpi_snd_mss, info.tcpi_snd_wnd / 2);
-  return std::clamp<uint32_t>(8 * packet / (packet + kOverhead), 1, kEighthsForRing);
+  return std::clamp<uint32_t>(8 * packet / (packet + kOverhead), 1, 7);
 }
 
 // Before a write of `bytes` that lacks room. Returns the longest such burst that the peer has read.
@@ -83,17 +82,20 @@ void set_ring_limit(Socket& socket, uint32_t bytes) {
   socket.out.limit = std::max(std::min(bytes, socket.flow.most_in_ring), kLeastLimit);
 }
 
-// To `least` bytes, or to what a ring of `ring_bytes` needs.
-void widen_to(Socket& socket, uint64_t least, uint64_t ring_bytes) {
+// To `least` bytes, or to what a ring of `ring_bytes` needs within `most`. If that is too little, the ring
+// gives up its margin.
+void widen_to(Socket& socket, uint64_t least, uint64_t ring_bytes = 0, uint64_t most = UINT32_MAX) {
   constexpr int64_t kBetweenRequests = 10 * kMillisecond;
   Flow& flow = socket.flow;
-  if (flow.send_buffer == UINT32_MAX || (least <= flow.send_buffer && ring_bytes <= socket.out.limit) ||
-      rough_now() < flow.widen_at)
+  if (flow.send_buffer == UINT32_MAX || rough_now() < flow.widen_at ||
+      (least <= flow.send_buffer && (ring_bytes <= socket.out.limit || most / 8 * 7 <= socket.out.limit)))
     return;
-  const uint32_t eighths = eighths_for_ring(socket.descriptor);
-  const uint64_t earned = std::max(least, (ring_bytes / eighths + 1) * 8);
+  const uint32_t fitting = eighths_that_fit(socket.descriptor);
+  const uint32_t usual = std::min(fitting, kEighthsForRing);
+  const uint64_t needed = (ring_bytes / usual + 1) * 8;
+  const uint32_t eighths = needed > most ? fitting : usual;
   const uint32_t greatest = greatest_automatic_buffer.get();
-  const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
+  const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(std::clamp(needed, least, most), greatest));
   const bool is_automatic = !kSendBuffer.is_locked(socket.descriptor);
   const uint32_t size = is_automatic ? kSendBuffer.grow_towards(socket.descriptor, wanted) : 0;
   if (is_automatic) set_ring_limit(socket, size / 8 * eighths);
@@ -132,8 +134,8 @@ void set_ring_limit_by(Socket& socket, uint32_t size, bool is_locked, uint32_t u
 void widen_for_ring(Socket& socket, size_t bytes) {
   const uint64_t burst = std::bit_ceil(2 * (uint64_t{socket.out.ring.unread()} + bytes));
   if (burst <= socket.out.limit) return;
-  const uint32_t earned = std::max(std::bit_ceil(2 * note_burst(socket, bytes)), kUnearnedBytes);
-  widen_to(socket, 0, std::min<uint64_t>(burst, std::min(earned, socket.flow.most_in_ring)));
+  const uint32_t earned = std::max(std::bit_ceil(4 * note_burst(socket, bytes)), kRingBytes);
+  widen_to(socket, 0, std::min<uint64_t>(burst, socket.flow.most_in_ring), earned);
 }
 
 // The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
@@ -141,7 +143,7 @@ void widen_for_ring(Socket& socket, size_t bytes) {
 void widen_send_buffer(Socket& socket, size_t bytes) {
   const Flow& flow = socket.flow;
   if (unread_on_tcp(socket) + socket.out.ring.unread() + bytes > flow.send_buffer / 2)
-    widen_to(socket, std::max(std::bit_floor(4 * note_burst(socket, bytes)), flow.most_in_ring), 0);
+    widen_to(socket, std::max(std::bit_floor(4 * note_burst(socket, bytes)), flow.most_in_ring));
 }
 
 void ask_to_widen(Socket& socket) {

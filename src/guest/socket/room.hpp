@@ -38,7 +38,7 @@ inline uint64_t read_by_peer(const Socket& socket) {
 }
 
 // Before `bytes` are added to the ring. Raises its limit if they would take it past the half, but
-// beyond 128 KiB only to twice the longest burst that the peer has read.
+// the send buffer passes kRingBytes only for bursts that the peer has read.
 void widen_for_ring(Socket& socket, size_t bytes);
 
 // Before a spill of `bytes`. The kernel grows a send buffer with the bursts that it has delivered, so after

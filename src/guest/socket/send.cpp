@@ -200,11 +200,8 @@ class Transmission {
     while (transfer_.left() > 0 && !gives_way_) {
       Batch batch;
       if (!reserve(batch) && !std::exchange(has_noted_pool, true)) note_empty_pool(socket_, transfer_.left());
-      if (batch.count == 0) {
-        if (!reader_makes_room()) return;
-        widen_for_ring(socket_, transfer_.left());
-        continue;
-      }
+      if (batch.count == 0 && reader_makes_room()) continue;
+      if (batch.count == 0) return;
       // Only at the last record, or this request would stand in the way of one that says what was lacking.
       if (pool_is_low_ && batch.bytes == transfer_.left()) ask_for_more_room(*socket_.mapping);
       if (!fill_and_commit(batch)) return;
