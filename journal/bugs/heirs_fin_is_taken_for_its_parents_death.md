@@ -8,7 +8,6 @@
 Our first two scripts did not show it. The writer's process must also end with its slot still attached, which leaves it a few milliseconds.
 
 **Fix.** After the wait, the agent looks again whether the bytes are still owed.
-
-**What remains, by reading.** A child that shuts down for writing within those 100 ms, before it has read anything, still looks like its parent's death.
+The agent now [recalls even behind a FIN](../proof-of-a-death.md), which also covers a child that shuts down before it has read.
 
 **Test.** `tests/bugs/fork_and_exec/heirs_fin_is_taken_for_its_parents_death.py`

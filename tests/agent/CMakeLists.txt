@@ -7,7 +7,7 @@ add_executable(agent_test scripted_guest.cpp runs.cpp recall_test.cpp adoption_t
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)
-foreach(suite Adoption Backlog Budget Crowd CrowdedBudget DefaultBudget EndedChannel Jobs Life Pairing Passing Rates Recall Recovery SealedMark Sealing Settings Survey TableTest Worker)
+foreach(suite Adoption Backlog Budget Crowd CrowdedBudget DefaultBudget EndedChannel Jobs Life Pairing Passing Rates Recall RecallAtDeath Recovery SealedMark Sealing Settings Survey TableTest Worker)
   string(TOLOWER agent_${suite} name)
   add_test(NAME ${name} COMMAND ${IN_OWN_SESSION} $<TARGET_FILE:agent_test> --gtest_filter=${suite}.*)
   set_tests_properties(${name} PROPERTIES TIMEOUT 300)

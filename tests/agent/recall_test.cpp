@@ -3,7 +3,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/wait.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <thread>
@@ -179,51 +179,72 @@ TEST_F(Recall, ASocketGetsNoNewSlotUntilItsRecallIsOver) {
   EXPECT_TRUE(attend_until(client, server, [&] { return !client_seat().sealed(); }));
 }
 
-TEST_F(Recall, ADeadWritersBytesStayInItsRing) {
+// Both guests can die. The test's own process then holds their sockets, in the client's VM.
+class RecallAtDeath : public Recall {
+ protected:
+  void SetUp() override {
+    client.call_as_child({connection.client.get(), other.client.get()});
+    server.call_as_child({connection.server.get(), other.server.get()});
+    Recall::SetUp();
+  }
+
+  void announce_heir(const base::Descriptor& socket) const {
+    struct stat status {};
+    fstat(socket.get(), &status);
+    client.seats.at(socket.get()).end().shared_inode.store(status.st_ino);
+  }
+
+  Connection other = host.connect(0, 1);
+};
+
+TEST_F(RecallAtDeath, ADeadWritersBytesStayInItsRing) {
   leave_unread();
-  server.session.reset();
+  server.die();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
   EXPECT_EQ(state(), Header::kSealed);
+  EXPECT_TRUE(client_seat().sealed());
   EXPECT_TRUE(client_seat().channel->desk(server_seat().attach.side).has_died());
   EXPECT_FALSE(client_seat().channel->desk(client_seat().attach.side).has_died());
   EXPECT_FALSE(is_frozen(client_seat().incoming()));
   EXPECT_EQ(read_from_kernel(connection.client, 0), "");
 }
 
-TEST_F(Recall, ADeadWritersRunEndsOnItsHeirsSocket) {
-  const Connection owing = host.connect(0, 1);
-  ASSERT_TRUE(pair(client, server, owing));
-  write_to_ring(client.seats.at(owing.client.get()), owing.client, "owed");
+TEST_F(RecallAtDeath, ADeadWritersRunEndsOnItsHeirsSocketAtAnyNumber) {
+  ASSERT_TRUE(pair(client, server, other));
+  write_to_ring(client.seats.at(other.client.get()), other.client, "owed");
   write_to_ring(client_seat(), connection.client, "");
-  const pid_t heir = fork();
-  if (heir == 0) _exit(pause());
-  shutdown(client.session.get(), SHUT_RDWR);
+  announce_heir(connection.client);
+  announce_heir(other.client);
+  other.client = base::Descriptor(dup(other.client.get()));
+  client.die();
   EXPECT_TRUE(eventually([&] { return !resets_on_close(connection.client); }));
   host.agent.depart("vm0");
-  EXPECT_FALSE(resets_on_close(owing.client));
-  EXPECT_EQ(read_from_kernel(owing.server, 4), "owed");
-  kill(heir, SIGKILL);
-  waitpid(heir, nullptr, 0);
+  EXPECT_FALSE(resets_on_close(other.client));
+  EXPECT_EQ(read_from_kernel(other.server, 4), "owed");
 }
 
-TEST_F(Recall, ADeadReadersHeirGetsTheBytes) {
+TEST_F(RecallAtDeath, ADeadReadersHeirGetsTheBytesBehindItsOwnFin) {
   leave_unread();
-  client.session.reset();
+  announce_heir(connection.client);
+  shutdown(connection.client.get(), SHUT_WR);
+  client.die();
   EXPECT_TRUE(has_been_recalled());
+  ASSERT_TRUE(eventually([&] { return server.bell_rang(); }));
+  EXPECT_FALSE(has_mark(connection.server, wire::kTakenMark));
 }
 
-TEST_F(Recall, NothingIsSentToADeadReaderWithNoHeir) {
+TEST_F(RecallAtDeath, ADeadReadersResetIsLeftForOtherHolders) {
   leave_unread();
   connection.client.reset();
-  client.session.reset();
+  client.die();
   ASSERT_TRUE(eventually([&] { return server.bell_rang(); }));
-  EXPECT_EQ(server_seat().end().run(), Run::kRunning);
-  EXPECT_EQ(sockets::get_option(connection.server.get(), SOL_SOCKET, SO_ERROR), 0);
+  EXPECT_EQ(server_seat().end().run(), Run::kNone);
+  EXPECT_TRUE(has_mark(connection.server, {wire::kTakenMark.start + ECONNRESET, 1}));
 }
 
-TEST_F(Recall, ACrashIsInTheHeaderEvenIfTheProcessDiedFirst) {
+TEST_F(RecallAtDeath, ACrashIsInTheHeaderEvenIfTheProcessDiedFirst) {
   write_to_ring(server_seat(), connection.server, "");
-  server.session.reset();
+  server.die();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
   ASSERT_EQ(state() & Header::kCrashed, 0);
   host.agent.call("remove", {{"name", "vm1"}, {"crashed", true}});

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
@@ -123,6 +124,33 @@ ScriptedGuest::ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version)
 
 void ScriptedGuest::call(uint32_t wire_version, bool keeps_channels) {
   session = dial_agent(netns_);
+  say_hello(wire_version, keeps_channels);
+}
+
+void ScriptedGuest::call_as_child(std::set<int> sockets) {
+  session = socket_in(netns_, AF_UNIX, SOCK_SEQPACKET);
+  const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
+  sockets.insert(bell_.get());
+  child_ = check(fork(), "fork");
+  if (child_ == 0) {
+    if (connect(session.get(), address.get(), address.size()) != 0) _exit(1);
+    int next = 0;
+    for (const int kept : sockets) close_range(std::exchange(next, kept + 1), kept - 1, 0);
+    close_range(next, ~0U, 0);
+    _exit(raise(SIGSTOP));
+  }
+  waitpid(child_, nullptr, WUNTRACED);
+  say_hello(wire::kVersion, false);
+}
+
+void ScriptedGuest::die() {
+  if (child_ == 0) return;
+  kill(child_, SIGKILL);
+  waitpid(std::exchange(child_, 0), nullptr, 0);
+  session.reset();
+}
+
+void ScriptedGuest::say_hello(uint32_t wire_version, bool keeps_channels) {
   mailbox->notices.store(0);
   if (!keeps_channels) seats.clear();
   refusals.clear();

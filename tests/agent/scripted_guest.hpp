@@ -71,10 +71,15 @@ class ScriptedGuest {
   };
 
   ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version = wire::kVersion);
+  ~ScriptedGuest() { die(); }
 
   // Begins a new session, with the same mailbox.
   void call(uint32_t wire_version = wire::kVersion, bool keeps_channels = false);
   void call_successor() { call(wire::kVersion, true); }
+  // The same in the name of a new child, which holds these sockets too and does nothing.
+  void call_as_child(std::set<int> sockets);
+  // Kills that child, and ends the session as the kernel would.
+  void die();
   // Its token is the descriptor.
   static wire::Offer offer_of(const base::Descriptor& socket, uint32_t flags = 0, uint32_t lane = 0);
   void offer(const base::Descriptor& socket, uint32_t flags = 0, uint32_t lane = 0) {
@@ -107,6 +112,9 @@ class ScriptedGuest {
   std::map<uint64_t, wire::Reason> refusals;  // by token
 
  private:
+  void say_hello(uint32_t wire_version, bool keeps_channels);
+
+  pid_t child_ = 0;
   base::Descriptor netns_;
   base::Descriptor mailbox_file_;
   base::Descriptor bell_;

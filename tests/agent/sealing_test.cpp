@@ -97,13 +97,15 @@ TEST_F(EndedChannel, GoesWithItsReadersVmAndNotItsWriters) {
   EXPECT_EQ(granted(), 0);
 }
 
-TEST_F(Sealing, TheEndOfASessionIsADeath) {
+TEST_F(Sealing, TheEndOfASessionIsNoDeath) {
+  leave_unread();
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
   EXPECT_EQ(state(), Header::kSealed);
-  EXPECT_TRUE(client_seat().channel->desk(server_seat().attach.side).has_died());
+  EXPECT_FALSE(client_seat().channel->desk(server_seat().attach.side).has_died());
   EXPECT_FALSE(client_seat().channel->desk(client_seat().attach.side).has_died());
   EXPECT_TRUE(client_seat().sealed());
+  EXPECT_TRUE(has_been_recalled());
 }
 
 TEST_F(Sealing, TheEndOfAnOldSessionDoesNotHangUpOnTheNew) {

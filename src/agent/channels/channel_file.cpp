@@ -1,5 +1,7 @@
 #include "agent/channels/channel_file.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <sstream>
 
@@ -77,6 +79,10 @@ channel::View whole_view(Channel& memory) {
 size_t ChannelFile::most() {
   static const size_t most = std::stoul(base::read_file("/proc/sys/vm/max_map_count")) * 50'000 / 65'530;
   return most;
+}
+
+ChannelFile::ChannelFile(int memfd) : ChannelFile(map_foreign_memfd<Channel>(memfd)) {
+  if (struct stat status{}; fstat(memfd, &status) == 0) inode_ = status.st_ino;
 }
 
 ChannelFile::ChannelFile(MappedFile<Channel> memory) : memory_(std::move(memory)) {

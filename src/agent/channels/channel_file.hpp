@@ -49,13 +49,15 @@ class ChannelFile {
   static size_t most();
 
   // Throws if the file is unfit, or there are too many.
-  explicit ChannelFile(int memfd) : ChannelFile(map_foreign_memfd<channel::Channel>(memfd)) {}
+  explicit ChannelFile(int memfd);
   explicit ChannelFile(MappedFile<channel::Channel> memory);
   ~ChannelFile() { --count; }
   ChannelFile(const ChannelFile&) = delete;
   ChannelFile& operator=(const ChannelFile&) = delete;
 
   [[nodiscard]] channel::Channel& memory() const { return *memory_; }
+  // 0 if the memory is a device's.
+  [[nodiscard]] ino_t inode() const { return inode_; }
   // The bytes that have pages, from the file's start to the end of so many blocks.
   [[nodiscard]] int64_t resident_bytes(uint32_t blocks = channel::kBlocks) const;
   // The same, as far as either side says that it has mapped.
@@ -80,6 +82,7 @@ class ChannelFile {
   static inline std::atomic<size_t> count = 0;
 
   MappedFile<channel::Channel> memory_;
+  ino_t inode_ = 0;
 };
 
 }  // namespace nearwire::agent

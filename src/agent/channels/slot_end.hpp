@@ -46,6 +46,7 @@ class KeptSlots {
   }
 
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
+  [[nodiscard]] ino_t inode() const { return file_->inode(); }
 
  private:
   std::shared_ptr<Barrier> waiters_;  // the last to go

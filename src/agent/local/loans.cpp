@@ -12,30 +12,25 @@
 namespace nearwire::agent {
 namespace {
 
-// A claim that is half done has an end that has not left, and the last connection's cookie.
-bool is_in_slot(const SlotEnd& end) {
-  if (end.names[0] == 0) return !end.shared().has_left();
-  return end.shared().hold.load() == channel::Hold::kAttached && end.shared().cookie == end.cookie;
-}
-
 bool is_socket_of(const SlotEnd& end, int socket) {
   if (end.names[0] == 0) return socket_option<uint64_t>(socket, SO_COOKIE) == end.cookie;
   const wire::Ticket ticket = sockets::look_at_ticket(socket);
   return ticket.cookie == end.cookie && end.names == std::array<uint64_t, 2>{ticket.name, ticket.peers_name};
 }
 
-Loan lend(const Lender& lender, const SlotEnd& end, const std::function<void(int)>& use) {
+Loan lend(const Lender& lender, const SlotEnd& end, const std::function<void(int)>& use,
+          std::optional<int> heirs = {}) {
   // The guest may move the socket to another descriptor meanwhile.
   constexpr int kTries = 3;
   for (int tries = 0; tries < kTries && end.cookie != kNoCookie && is_in_slot(end); ++tries) {
-    const int descriptor = end.shared().descriptor.load();
+    const int descriptor = heirs.value_or(end.shared().descriptor.load());
     const base::Descriptor socket = lender.borrow(descriptor);
     if (!socket && (errno != EBADF || !lender)) return Loan::kRefused;
     if (is_socket_of(end, socket.get()) && is_in_slot(end)) {
       use(socket.get());
       return Loan::kMade;
     }
-    if (end.shared().descriptor.load() == descriptor) break;
+    if (heirs || end.shared().descriptor.load() == descriptor) break;
   }
   return Loan::kNeedless;
 }
@@ -51,13 +46,21 @@ void count_out(const SlotEnd& end) {
 
 }  // namespace
 
-Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int)>& use) {
+// A claim that is half done has an end that has not left, and the last connection's cookie.
+bool is_in_slot(const SlotEnd& end) {
+  if (end.names[0] == 0) return !end.shared().has_left();
+  return end.shared().hold.load() == channel::Hold::kAttached && end.shared().cookie == end.cookie;
+}
+
+Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int)>& use,
+               std::optional<int> descriptor) {
   end.shared().is_borrowed.fetch_add(1);
   // The same connection may have left the sealed slot, and claimed it again.
-  const Loan loan = lend(lender, end, [&](int socket) {
+  const auto seal_and_use = [&](int socket) {
     seal_slot(*end.memory, end.slot);
     use(socket);
-  });
+  };
+  const Loan loan = lend(lender, end, seal_and_use, descriptor);
   count_out(end);
   return loan;
 }

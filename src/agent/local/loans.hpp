@@ -6,7 +6,7 @@
 #pragma once
 
 #include <functional>
-#include <vector>
+#include <optional>
 
 #include "agent/channels/slot_end.hpp"
 #include "agent/processes/process.hpp"
@@ -20,8 +20,12 @@ enum class Loan {
   kRefused,   // the process is ending, or the kernel will not lend
 };
 
-// Calls `use` with the end's socket, if that is to be had.
-Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use);
+// Whether the end's guest has yet to leave the slot.
+bool is_in_slot(const SlotEnd& end);
+
+// Calls `use` with the end's socket, if that is to be had. An heir has it at a `descriptor` of its own.
+Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use,
+               std::optional<int> descriptor = {});
 
 // Sets a send buffer of any size, and leaves the kernel as free to tune it as it was.
 void force_send_buffer(int socket, uint32_t bytes);

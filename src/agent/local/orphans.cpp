@@ -68,14 +68,14 @@ class HeirSearch {
   void recall(const ChannelName& name, const Place& dead, std::vector<SlotEnd> ends,
               std::shared_ptr<void> memory) {
     std::erase_if(ends, [](const SlotEnd& end) {
-      return end.cookie == kNoCookie ||
+      return end.cookie == kNoCookie || !end.shared().may_have_heir() ||
              (end.shared().run() == channel::Run::kNone && !channel::has_unread(end.incoming()));
     });
     if (ends.empty() || left_ <= Clock::duration()) return;
     const Heirs& heirs =
         heirs_.try_emplace(name.netns[dead.side], heirs_in(name.netns[dead.side])).first->second;
-    auto work = [pid = dead.pid, heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
-      recall_from_heirs(Process(pid), heirs, ends);
+    auto work = [heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
+      recall_from_heirs(heirs, ends);
       memory.reset();
     };
     const auto search = queue_.start(std::move(work));

@@ -1,16 +1,19 @@
 #include "agent/local/recalls.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <chrono>
+#include <map>
 #include <thread>
 
 #include "agent/local/loans.hpp"
 #include "agent/local/refill.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/recall.hpp"
+#include "protocol/wire/slot_marks.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -22,6 +25,8 @@ using channel::Run;
 
 // From the news of a death until the kernel has closed that process's sockets, as a rule.
 constexpr std::chrono::milliseconds kClosing{100};
+constexpr Clock::duration kFirstPause = std::chrono::microseconds(250);
+constexpr Clock::duration kLongestPause = std::chrono::milliseconds(8);
 
 struct Kernel {
   static long call(long number, auto... arguments) {
@@ -76,40 +81,41 @@ bool owes_bytes(const SlotEnd& writer) {
          channel::has_unread(writer.outgoing());
 }
 
-// The socket's events once a dead peer's FIN or reset has come. If none does, a forked child has its socket.
-short await_dead_peers_end(int socket, const SlotEnd& end, Clock::time_point closed_by) {
-  if (!end.has_peer_died()) return 0;
-  if (end.peer().has_ended.load() != 0) return 0;  // behind its own FIN, TCP gives EPIPE too
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(closed_by - Clock::now());
+short events_of(int socket) {
   pollfd polled{socket, POLLRDHUP, 0};
-  poll(&polled, 1, std::max(static_cast<int>(left.count()), 0));
+  poll(&polled, 1, 0);
   return polled.revents;
 }
 
-// Bytes that crossed a dead reader's FIN would turn the writer's reset into EPIPE. So the run is left to the
-// writer's guest, and the socket's other holders get the error that TCP would give.
-bool has_lost_reader(int socket, const SlotEnd& writer, Clock::time_point closed_by) {
-  const short events = await_dead_peers_end(socket, writer, closed_by);
-  if (events == 0) return false;
-  if (!owes_bytes(writer)) return false;  // recalled meanwhile, so the FIN may be that child's answer
-  if (writer.shared().has_left()) return true;
-  if ((events & POLLHUP) == 0) mark_taken_error(socket, ECONNRESET);
-  change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kRingsMark);
-  return true;
+// The socket's events if its peer has died with no word. Behind a FIN that it meant to send, TCP gives EPIPE
+// too.
+short dead_peers_end(int socket, const SlotEnd& end) {
+  return end.has_peer_died() && end.peer().has_ended.load() == 0 ? events_of(socket) : short{};
+}
+
+// Whether a dead peer's FIN or reset matters, and has yet to come. None does if a forked child has its
+// socket.
+bool awaits_dead_peer(int socket, const SlotEnd& end) {
+  return end.has_peer_died() && end.peer().has_ended.load() == 0 &&
+         (end.peer().run() != Run::kNone || owes_bytes(end)) && events_of(socket) == 0;
+}
+
+// For bytes that have been recalled behind a dead reader's FIN. That may be the half-close of an heir, whose
+// kernel takes them.
+bool are_bytes_lost(int socket, const SlotEnd& writer) {
+  pollfd answer{socket, 0, 0};
+  return !writer.peer().may_have_heir() || poll(&answer, 1, 1) > 0;
 }
 
 // A reset that comes with a death is the dead process's own. An agent that finds it dead later cannot tell.
-void rule_out_peers_heir(int socket, const SlotEnd& end, Clock::time_point closed_by) {
-  auto& resets = end.peer().always_resets;
-  if (resets.load() == channel::End::kMayHaveHeir && end.peer().run() != Run::kNone &&
-      (await_dead_peers_end(socket, end, closed_by) & POLLHUP) != 0)
-    resets.replace(channel::End::kMayHaveHeir, 0);
+void rule_out_peers_heir(int socket, const SlotEnd& end) {
+  if (end.peer().run() != Run::kNone && (dead_peers_end(socket, end) & POLLHUP) != 0)
+    end.peer().always_resets.replace(channel::End::kMayHaveHeir, 0);
 }
 
 // It cannot tell a kill from a VM's crash either. But a reset that has not come by now is not the death's.
-void doubt_later_reset(int socket, const SlotEnd& end, Clock::time_point closed_by) {
-  if (end.has_peer_died() && end.peer().run() != Run::kNone &&
-      await_dead_peers_end(socket, end, closed_by) == 0)
+void doubt_later_reset(int socket, const SlotEnd& end) {
+  if (end.has_peer_died() && end.peer().run() != Run::kNone && dead_peers_end(socket, end) == 0)
     end.peer().always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
@@ -136,26 +142,34 @@ bool end_run(int socket, const SlotEnd& writer) {
   return is_done;
 }
 
-// For an end whose own run is over.
-wire::MarkField spent_marks(const SlotEnd& end, Scope scope) {
-  const bool is_peers_over = end.peer().run() == Run::kNone;
-  if (!channel::has_unread(end.incoming()) || (is_peers_over && channel::is_frozen(end.incoming())))
-    return wire::kSlotMarks;
-  return is_peers_over || scope == Scope::kChannel ? wire::kRingsMark : wire::kWritingRingMark;
-}
-
 // False if it is to be tried again.
-bool settle(int socket, const SlotEnd& end, Scope scope, Clock::time_point closed_by) {
+bool settle(int socket, const SlotEnd& end, Scope scope) {
+  bool has_locked_run = false;
   if (end.shared().run() != Run::kNone) {
-    if (owes_bytes(end) && has_lost_reader(socket, end, closed_by)) return true;
+    // A dead reader's kernel knows nothing of the ring, and sends a FIN. Bytes that cross it turn the
+    // writer's reset into EPIPE. The writer's guest sees to its own error, but other holders must be left
+    // one.
+    const bool crosses_fin = dead_peers_end(socket, end) == POLLRDHUP && owes_bytes(end);
     // The lock goes when the socket is given back.
-    if (!change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark) || !end_run(socket, end)) return false;
+    if (!change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark)) return false;
+    has_locked_run = end.shared().run() != Run::kNone;
+    if (!end_run(socket, end)) return false;
+    if (crosses_fin && are_bytes_lost(socket, end)) mark_taken_error(socket, ECONNRESET);
   }
-  if (end.shared().run() != Run::kNone || end.shared().has_left()) return true;
+  if (end.shared().run() != Run::kNone) return true;
+  if (end.shared().has_left()) {
+    // A guest that closes during the recall leaves this mark. No relative takes a slot under the lock.
+    if (has_locked_run) change_mark(socket, F_OFD_SETLK, F_UNLCK, wire::kWritingRingMark);
+    return true;
+  }
   // Another holder must then ask the guest, which alone can tell whether a reset stands for a FIN.
   const bool was_killed_in_run = end.peer().run() != Run::kNone && !channel::has_unread(end.incoming()) &&
-                                 await_dead_peers_end(socket, end, closed_by) != 0;
-  change_mark(socket, F_OFD_SETLK, F_UNLCK, was_killed_in_run ? wire::kRingsMark : spent_marks(end, scope));
+                                 dead_peers_end(socket, end) != 0;
+  wire::Owed owed(end.shared(), end.peer(), end.incoming());
+  owed.has_bytes |= was_killed_in_run;
+  const bool is_last = was_killed_in_run || scope == Scope::kChannel;
+  if (const auto spent = wire::spent_marks(owed, is_last ? wire::Look::kLast : wire::Look::kAgain))
+    change_mark(socket, F_OFD_SETLK, F_UNLCK, *spent);
   return true;
 }
 
@@ -173,6 +187,43 @@ bool with_own_descriptors(const std::function<void()>& work) try {
   return false;
 }
 
+// A living guest maps a channel for as long as it has a slot there.
+bool has_executed(const Process& process, const std::vector<SlotEnd>& ends, ino_t memfd) {
+  return memfd != 0 && process.has_unmapped(memfd) && std::ranges::any_of(ends, [](const SlotEnd& end) {
+           return end.shared().hold.load() == channel::Hold::kAttached && is_in_slot(end);
+         });
+}
+
+void take_over(int socket, const SlotEnd& dead) {
+  const channel::RunWord found{dead.shared().run_word.load()};
+  if (found.run() == Run::kWriterRecalls)
+    dead.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
+  settle(socket, dead, Scope::kSlot);  // an heir waits a moment for its peer's bytes
+  refill_for_heirs(socket, dead);
+}
+
+// A dead process's ends, by their sockets' links in /proc.
+using Inheritance = std::map<std::string, SlotEnd, std::less<>>;
+
+// A loan keeps a socket in its holder's epoll sets beyond its close, so a link is read first.
+void serve_heir(pid_t task, Inheritance& left) {
+  constexpr int kTries = 3;  // it may be moving a socket to another descriptor
+  bool has_missed = true;
+  for (int tries = 0; tries < kTries && std::exchange(has_missed, false); ++tries) {
+    std::optional<Lender> lender;
+    Process(task).each_descriptor([&](int descriptor, std::string_view link) {
+      const auto found = left.find(link);
+      if (found == left.end()) return;
+      if (!lender) lender.emplace(task);
+      const SlotEnd& end = found->second;
+      const Loan loan = with_loan(
+          *lender, end, [&](int socket) { take_over(socket, end); }, descriptor);
+      has_missed |= loan == Loan::kNeedless;
+      if (loan == Loan::kMade) left.erase(found);
+    });
+  }
+}
+
 }  // namespace
 
 Heirs heirs_in(ino_t netns) {
@@ -180,59 +231,65 @@ Heirs heirs_in(ino_t netns) {
 }
 
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
-                                 const Heirs& heirs) {
+                                 const Heirs& heirs, ino_t memfd) {
   if (ends.empty()) return {};
   const Clock::time_point closed_by = Clock::now() + kClosing;
   std::vector<SlotEnd> unfinished;
   bool has_had_all = true;
+  // False if it is too early.
+  const auto recall = [&](const Lender& lender, const SlotEnd& end) {
+    bool is_early = false;
+    bool is_settled = true;
+    const Loan loan = with_loan(lender, end, [&](int socket) {
+      is_early = Clock::now() < closed_by && awaits_dead_peer(socket, end);
+      if (is_early) return;
+      is_settled = settle(socket, end, scope);
+      if (heirs.valid()) return rule_out_peers_heir(socket, end);
+      if (scope == Scope::kChannel) doubt_later_reset(socket, end);
+    });
+    has_had_all &= loan == Loan::kMade || end.shared().has_left();
+    if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
+    return !is_early;
+  };
+  // It sleeps with no loan, which would keep a socket open beyond its process's own death.
   const auto recall_all = [&] {
     const Lender lender(process.pid());
-    for (const SlotEnd& end : ends) {
-      bool is_settled = true;
-      const Loan loan = with_loan(lender, end, [&](int socket) {
-        is_settled = settle(socket, end, scope, closed_by);
-        if (heirs.valid()) return rule_out_peers_heir(socket, end, closed_by);
-        if (scope == Scope::kChannel) doubt_later_reset(socket, end, closed_by);
-      });
-      has_had_all &= loan == Loan::kMade || end.shared().has_left();
-      if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
+    std::vector<SlotEnd> left = ends;
+    for (Clock::duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+      std::erase_if(left, [&](const SlotEnd& end) { return recall(lender, end); });
+      if (left.empty()) return;
+      std::this_thread::sleep_for(pause);
     }
   };
   if (!with_own_descriptors(recall_all)) return ends;
-  if (has_had_all || !process.is_ending()) return unfinished;
+  if (has_had_all || !(process.is_ending() || has_executed(process, ends, memfd))) return unfinished;
   const SlotEnd& any = ends.front();
   if ((any.memory->header.state.load() & Header::kSealed) == 0)
     any.memory->desk(any.side, any.desk).state.fetch_or(channel::Desk::kDied);
-  if (heirs.valid()) recall_from_heirs(process, heirs, ends);
+  if (heirs.valid()) recall_from_heirs(heirs, ends);
   return {};
 }
 
-void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<SlotEnd> ends) {
-  const bool is_dead = ended.is_ending();  // it may only have closed its session
-  const auto take_over = [is_dead](int socket, const SlotEnd& end) {
-    const channel::RunWord found{end.shared().run_word.load()};
-    if (is_dead && found.run() == Run::kWriterRecalls)
-      end.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
-    settle(socket, end, Scope::kSlot, {});  // an heir waits a moment for its peer's bytes
-    refill_for_heirs(socket, end);
-  };
+void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends) {
+  Inheritance left;
+  for (const SlotEnd& end : ends) {
+    if (const uint32_t inode = end.shared().shared_inode.load(); inode != 0 && is_in_slot(end))
+      left.emplace(fmt::format("socket:[{}]", inode), end);
+  }
+  if (left.empty()) return;
   Residents candidates = heirs.get();
   std::set<pid_t> asked;
   const auto ask_newcomers = [&] {
-    for (auto next = candidates.tasks().rbegin(); next != candidates.tasks().rend() && !ends.empty();
+    for (auto next = candidates.tasks().rbegin(); next != candidates.tasks().rend() && !left.empty();
          ++next) {
-      if (!asked.insert(*next).second) continue;
-      const Lender lender(*next);
-      std::erase_if(ends, [&](const SlotEnd& end) {
-        return with_loan(lender, end, [&](int socket) { take_over(socket, end); }) == Loan::kMade;
-      });
+      if (asked.insert(*next).second) serve_heir(*next, left);
     }
   };
   // An heir may leave the socket to a child of its own meanwhile, as a daemon does.
   with_own_descriptors([&] {
     constexpr int kMostRounds = 8;
     ask_newcomers();
-    for (int round = 0; round < kMostRounds && !ends.empty() && candidates.update(); ++round) ask_newcomers();
+    for (int round = 0; round < kMostRounds && !left.empty() && candidates.update(); ++round) ask_newcomers();
   });
 }
 

@@ -19,14 +19,15 @@ enum class Scope { kSlot, kChannel };
 using Heirs = std::shared_future<Residents>;
 Heirs heirs_in(ino_t netns);
 
-// Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the
-// wire::kRingsMark off their sockets as far as the runs allow. If the process is ending, it sets
-// channel::Desk::kDied, and turns to any `heirs`. Returns the ends whose unread bytes need another try.
+// Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the marks off their
+// sockets as far as the runs allow. If the process is ending, or has become another program and so lost the
+// channel's `memfd`, it sets channel::Desk::kDied and turns to any `heirs`. Returns the ends whose unread
+// bytes need another try.
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
-                                 const Heirs& heirs = {});
+                                 const Heirs& heirs = {}, ino_t memfd = 0);
 
-// The same for a process that has ended, in a channel that is being sealed. It serves each socket that an
-// heir has at the same descriptor, as a forked child does, so that the connection goes on.
-void recall_from_heirs(const Process& ended, const Heirs& heirs, std::vector<SlotEnd> ends);
+// The same for the ends of a process that is proved dead, in a channel that is being sealed. It serves each
+// socket that a forked relative holds, so that the connection goes on, and borrows no other.
+void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends);
 
 }  // namespace nearwire::agent

@@ -12,6 +12,12 @@
 namespace nearwire::agent {
 namespace {
 
+// A guest also hangs up when it changes its rights or needs the descriptor. A process that dies loses its
+// memory before its session.
+bool has_died(Session& session) {
+  return session.has_ended() && session.process().has_exited();
+}
+
 // The broker learns that it is over when the last copy has gone.
 struct ChannelRecall {
   KeptSlots slots;
@@ -38,7 +44,9 @@ void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_
                     Clock::duration pause) {
   errands.add([&loop, errands, work = std::move(work), pause] {
     const bool is_early = work->awaits_death();
-    if (!is_early) work->writers = recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs);
+    if (!is_early)
+      work->writers =
+          recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs, work->slots.inode());
     if (work->writers.empty()) return;
     asio::post(loop, [&loop, errands, work, pause = is_early ? kBetweenLooksForDeath : pause] {
       const auto timer = std::make_shared<asio::steady_timer>(loop, pause);
@@ -184,11 +192,8 @@ void Local::ended(Session& session) {
   const auto absent = absent_.find({&session.site(), session.process().pid()});
   if (absent != absent_.end() && absent->second == &session) absent_.erase(absent);
   if (!session.stop_hearing()) return;
-  const bool has_ended = session.has_ended();
-  // Unlike `stat`, this file does not wait for an exec.
-  const bool has_memory =
-      !has_ended || std::strtoull(session.process().read("statm").c_str(), nullptr, 10) != 0;
-  broker_(to_broker::Ended{session.id(), has_ended, !has_memory});
+  const bool is_dead = has_died(session);
+  broker_(to_broker::Ended{session.id(), is_dead, is_dead});
 }
 
 void Local::close(Session& session) {
@@ -304,18 +309,17 @@ void Local::act(to_local::Widen& message, Session& session) {
 void Local::act(to_local::BeginSeal& message, Session& session) {
   sealing_.emplace(message.channel, session.pager());
   // The news of its death may still be waiting for its turn.
-  const bool has_ended = session.has_ended();
-  if (has_ended) message.slots.memory().desk(message.side, message.desk).state.fetch_or(channel::Desk::kDied);
+  const bool is_dead = has_died(session);
+  if (is_dead) message.slots.memory().desk(message.side, message.desk).state.fetch_or(channel::Desk::kDied);
   if (message.writers.empty()) return;
   if (!session.heirs.valid()) session.heirs = heirs_in(session.site().netns->inode);
   auto work = std::make_shared<ChannelRecall>(ChannelRecall{
       std::move(message.slots), std::move(message.writers), session.shared_process(), session.heirs,
       message.has_vm_ended ? Clock::now() + kAwaitingDeath : Clock::time_point()});
-  if (!has_ended)
+  if (!is_dead)
     return keep_recalling(rota_.loop(), session.site().errands, std::move(work),
                           std::chrono::milliseconds(1));
-  session.site().errands.add(
-      [work = std::move(work)] { recall_from_heirs(*work->process, work->heirs, work->writers); });
+  session.site().errands.add([work = std::move(work)] { recall_from_heirs(work->heirs, work->writers); });
 }
 
 void Local::act(to_local::EndSeal& message) {

@@ -52,6 +52,10 @@ std::optional<Located> locate_task(pid_t task) {
   return Located{task, std::strtoull(link.data() + kPrefix.size(), nullptr, 10)};
 }
 
+bool has_memory(const Process& process, const std::string& task_folder = ".") {
+  return std::strtoull(process.read(task_folder + "/statm").c_str(), nullptr, 10) != 0;
+}
+
 }  // namespace
 
 uint64_t failed_looks() {
@@ -200,6 +204,24 @@ bool Process::is_ending() const {
     if (unsigned flags = 0; fields >> flags && (flags & kExiting) == 0) return false;
   }
   return failed_looks() == failures_before;
+}
+
+// The first thread may end long before the others.
+bool Process::has_exited() const {
+  const uint64_t failures_before = failed_looks();
+  const auto lives = [this](const Numbered& thread) {
+    return has_memory(*this, fmt::format("task/{}", thread.number));
+  };
+  return !has_memory(*this) && std::ranges::none_of(numbers_in(open_at(folder_.get(), "task")), lives) &&
+         failed_looks() == failures_before;
+}
+
+// Every process has some mapping, so an empty list is a refusal.
+bool Process::has_unmapped(ino_t memfd) const {
+  const uint64_t failures_before = failed_looks();
+  const std::string maps = read("maps");
+  return !maps.empty() && maps.find(fmt::format(" {} ", memfd)) == std::string::npos && has_memory(*this) &&
+         failed_looks() == failures_before;
 }
 
 base::Descriptor Process::pidfd() const {

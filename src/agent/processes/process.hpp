@@ -65,6 +65,10 @@ class Process {
   [[nodiscard]] std::vector<pid_t> children() const;
   // Whether it has ended, or all its threads have begun to.
   [[nodiscard]] bool is_ending() const;
+  // Whether all its threads have got so far with that as to have no memory. This never waits for an exec.
+  [[nodiscard]] bool has_exited() const;
+  // Whether it lives, and surely no longer maps that memfd.
+  [[nodiscard]] bool has_unmapped(ino_t memfd) const;
 
   // The memfds whose start it maps shared, and whose names begin with "nearwire-".
   [[nodiscard]] std::vector<Memfd> memfds() const;

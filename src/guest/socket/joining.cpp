@@ -165,8 +165,10 @@ void load_linger(Socket& socket) {
 }
 
 void announce_heirs(Socket& socket) {
-  if (socket.slot.load() != nullptr && socket.holders.has_relatives())
-    own_end(socket).always_resets.replace(0, channel::End::kMayHaveHeir);
+  if (socket.slot.load() == nullptr || !socket.holders.has_relatives()) return;
+  channel::End& own = own_end(socket);
+  if (!own.may_have_heir()) own.shared_inode.store(inode_of(socket.descriptor));
+  own.always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
 void seal_at_once(Socket& socket, channel::Slot& slot) {

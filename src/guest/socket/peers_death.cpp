@@ -169,9 +169,14 @@ uint32_t events_after_death(Socket& socket, uint32_t events) {
                           channel::Tail{incoming.tail.load()}.sealed();
   if (!may_be_fin || has_peer_announced_end(socket) || !has_ended() || has_peer_announced_end(socket))
     return events;
-  const bool is_lost = has_bytes_at_stake(socket) && !has_written_behind_end(socket);
+  const bool is_lost =
+      has_bytes_at_stake(socket) && !has_written_behind_end(socket) && has_peer_died_alone(socket);
   end_rings_at_next_call(socket);
   return events | (is_lost ? POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM | POLLRDHUP | POLLERR | POLLHUP : 0);
+}
+
+bool has_peer_died_alone(const Socket& socket) {
+  return !peers_end(socket).may_have_heir() && socket.mapping->has_peer_died(socket.slot_index);
 }
 
 bool has_bytes_at_stake(const Socket& socket) {

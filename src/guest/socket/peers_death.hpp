@@ -44,7 +44,10 @@ void share_peers_close(Socket& socket);
 // the peer's guest did not announce, the next call ends the rings first.
 uint32_t events_after_death(Socket& socket, uint32_t events);
 
-// Whether a FIN would mean that the peer has died on unread bytes.
+// With a slot. Whether the peer's process is proved dead, and had never shared its socket.
+bool has_peer_died_alone(const Socket& socket);
+
+// Whether a FIN may mean that the peer has died on unread bytes.
 bool has_bytes_at_stake(const Socket& socket);
 
 // Before a write behind bytes that the reader has left unread for a while. A program that only writes would

@@ -72,20 +72,28 @@ bool has_fin(const Socket& socket, int descriptor) {
   return arrived == socket.in.tcp.bytes + queued_bytes(descriptor, FIONREAD) + 1;
 }
 
+// Whether the peer's kernel has answered the socket's bytes with a reset, or does so at once.
+bool are_bytes_refused(int descriptor) {
+  pollfd answer{descriptor, 0, 0};
+  sys(SYS_poll, &answer, 1, 1);
+  return tcp_state(descriptor) == TcpState::kClosed &&
+         ((poll_now(descriptor, 0) & POLLERR) != 0 || queued_bytes(descriptor, SIOCOUTQ) != 0);
+}
+
 // A reader that dies outside a run of its own sends a FIN, since its kernel knows nothing of the ring. The
 // bytes have met a closed socket, or would have, and its reset gives a reader no error behind that FIN.
+// A forked child's half-close is not announced either, so the FIN alone proves nothing.
 bool has_reader_died_on_bytes(const Socket& socket, int descriptor) {
   return !has_peer_announced_end(socket) && !socket.mapping->may_be_parted(socket.slot_index) &&
          !socket.has(Fact::kHasFailed) && socket.error.load() == 0 &&
          (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) != 0 &&
          (queued_bytes(descriptor, SIOCOUTQ) != 0 || tcp_state(descriptor) == TcpState::kClosed) &&
-         has_fin(socket, descriptor) && !has_written_behind_end(socket);
+         has_fin(socket, descriptor) && !has_written_behind_end(socket) &&
+         (are_bytes_refused(descriptor) || has_peer_died_alone(socket));
 }
 
 void report_dead_reader(Socket& socket, int descriptor) {
   const TakingStep taking(socket);
-  pollfd answer{descriptor, 0, 0};
-  sys(SYS_poll, &answer, 1, 1);
   int error = 0;
   get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
   hold_taken_error(

@@ -26,6 +26,7 @@ enum class Hold : uint8_t { kGranted, kAttached, kLeft };
 //   either of them             kNone           that party  the kernel has every byte, or has failed
 //   kWriterRecalls             kPartlyRecalled the agent   the writer has died, and an heir has the socket
 //   any but kAgentRecalls      kStranded       the agent   the writer has died, and no heir has been found
+//   kPartlyRecalled            kStranded       its guest   it closes the socket, which still has no room
 //
 // A stranded ring is read in place, perhaps from a copy of the memory, so the agent never recalls it.
 enum class Run : uint8_t { kNone, kRunning, kWriterRecalls, kAgentRecalls, kPartlyRecalled, kStranded };
@@ -50,6 +51,9 @@ struct End {
   // The same. A forked child may outlive the guest and reset the connection, and has no channel to say so in.
   // The agent clears this if the reset comes with the guest's death, long before a child would give up.
   static constexpr uint8_t kMayHaveHeir = 3;
+  // The same. Its program has closed the socket, whose kernel had no room for the rest of the ring. The reset
+  // stands for a FIN behind those bytes.
+  static constexpr uint8_t kResetIsFin = 4;
 
   Atomic<Hold> hold;
   Atomic<uint8_t> run_word;
@@ -68,9 +72,13 @@ struct End {
   uint16_t ports[2];              // agent: the socket's own port and its peer's
   Atomic<uint32_t> ended_at;      // guest: it only orders the peer's events
   uint64_t proof;                 // agent: lets its successor check that an agent wrote the rest
+  // Guest, before a forked relative can hold the socket: its inode, by which the agent finds an heir. While
+  // it is 0, the socket closes when the guest's process dies.
+  Atomic<uint32_t> shared_inode;
 
   [[nodiscard]] Run run() const { return RunWord{run_word.load()}.run(); }
   [[nodiscard]] bool has_left() const { return hold.load() == Hold::kLeft; }
+  [[nodiscard]] bool may_have_heir() const { return shared_inode.load() != 0; }
   [[nodiscard]] bool has_chosen_reset() const {
     const uint8_t resets = always_resets.load();
     return resets != 0 && resets != kMayHaveHeir;

@@ -44,6 +44,7 @@ inline void reset_slot(const View& view, uint32_t slot) {
                        &end.taken_error})
       flag->store_release(0);
     end.ended_at.store_release(0);
+    end.shared_inode.store_release(0);
     end.hold.store(Hold::kGranted);
   }
 }

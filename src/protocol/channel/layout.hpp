@@ -137,7 +137,8 @@ struct alignas(64) Doorbell {
 
 // What is known of a desk's process, away from the data path.
 struct Desk {
-  // Agent, before it seals the desk's slots: the process is dead, so what it has not read it never will.
+  // Agent, before it seals the desk's slots: the kernel shows the process dead, so what it has not read it
+  // never will. One that has become another program counts too, but is found out only during the seal.
   static constexpr uint32_t kDied = 1;
   // Agent: the channel goes on without the desk, and nothing is left to do for it.
   static constexpr uint32_t kCleared = 2;
@@ -209,7 +210,7 @@ struct Grants {
 // page.
 struct Channel {
   static constexpr uint32_t kEarlySlots = 8;
-  static constexpr uint32_t kEarlyCells = 28;
+  static constexpr uint32_t kEarlyCells = 12;
   static constexpr uint32_t kEarlyDesks = 4;
 
   Header header;
@@ -264,7 +265,7 @@ struct Channel {
   }
 };
 
-static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(End) == 40 &&
+static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64 && sizeof(End) == 48 &&
               kDesks == 1 << Cell::kDeskBits);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
 static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);
