@@ -7,8 +7,12 @@
 // With HEIR, the writer's socket outlives it in a forked child, from which the agent may borrow it. The seal
 // then need not wait for the recall, and the child may give up on the agent at any moment.
 //
+// With FAULTS, a close may reset, and the reader's kernel may begin its count again, as after a restore. A kill's
+// reset may be lost. The writer's VM may crash, and its next run then answers the agent's probe with a reset.
+//
 // Every byte must come once and in order, and an end of file only after the last. A killed writer's guest
-// reader must get that end of file, and no reset, unless the ring had been sealed.
+// reader must get that end of file, and no reset, unless the ring had been sealed. Whatever the end, the reader
+// must get there, with every byte that was in its ring.
 
 #ifdef HEIR  // which adds a byte of its own
 #undef BYTES
@@ -24,6 +28,10 @@
 #define AGENT_RECALLS 3
 #define PARTLY 4
 #define STRANDED 5
+
+#define UNJUDGED 0
+#define KILLED 1
+#define IN_DOUBT 2
 
 typedef Memory {
   byte written, consumed, taken, given, state;
@@ -44,7 +52,10 @@ inline set_run(to) { W.state = to; is_as_seen[0] = 0; is_as_seen[1] = 0 }
 byte stream[2 * BYTES], given, arrived, queue_head;
 bit linger, fin, reset, is_released, is_closed, is_borrowed, is_locked;
 
-byte accepted, delivered;
+byte count_began_at;  // the reader's kernel shows `arrived` less this
+bit is_count_new, is_reset_lost, is_reset_chosen, has_crashed;
+
+byte accepted, delivered, accepted_by_ring, fate;
 bit is_dead, agent_is_killed, is_slot_sealed, is_released_to_heir;
 #ifdef HEIR
 bit has_heir = 1;
@@ -60,14 +71,21 @@ inline release() {
   if
   :: !is_released && (is_closed || is_dead && !has_heir) && !is_borrowed ->
      is_released = 1;
-     if :: linger -> reset = 1 :: else -> arrived = given; fin = 1 fi
+     if
+     :: linger -> reset = 1
+     :: !linger -> arrived = given; fin = 1
+#ifdef FAULTS
+     :: linger && W.state != NONE -> is_reset_lost = 1
+     :: is_closed -> is_reset_chosen = 1; reset = 1
+#endif
+     fi
   :: else
   fi
 }
 
 active proctype network() {
 end:
-  do :: atomic { !reset && arrived < given -> arrived++ } od
+  do :: atomic { !reset && !is_released && arrived < given -> arrived++ } od
 }
 
 inline forget(party) { found = 0; next = 0; last = 0; as_seen(party) = 0 }
@@ -148,7 +166,7 @@ active proctype writer() {
 #endif
        :: atomic {
             accepted < BYTES && has_run && W.armed && !W.sealed && W.taken == W.given ->
-            W.bytes[W.written] = accepted; W.written++; accepted++
+            W.bytes[W.written] = accepted; W.written++; accepted++; accepted_by_ring = accepted
           }
 #ifdef BUG_SPILL_BEHIND_RING
        :: atomic { accepted < BYTES -> give(accepted); accepted++ }
@@ -176,15 +194,58 @@ active proctype writer() {
 
 active proctype killer() {
 end:
-  atomic { !is_closed -> is_dead = 1; release() }
+  if
+  :: atomic { !is_closed -> is_dead = 1; release() }
+#ifdef FAULTS
+  :: atomic { !is_closed -> is_dead = 1; has_crashed = 1; is_released = 1 }
+#endif
+  fi
 }
 
-active proctype reader() {
-  byte taken, skipped;
+#ifdef FAULTS
+// The agent's part in a death. It may lack proof that a VM lives on, and it probes only after its verdict.
+active proctype judge() {
 end:
+  is_dead && is_released && !reset && !fin;
+#ifndef BUG_PROBE_BEFORE_VERDICT
+  if :: !has_crashed -> fate = KILLED :: fate = IN_DOUBT fi;
+#endif
+#ifndef BUG_ONE_PACKET
+  reset = 1
+#endif
+}
+
+active proctype restorer() {
+end:
+  atomic { parted -> count_began_at = queue_head; is_count_new = 1 }
+}
+#endif
+
+#define in_ring (R.written - R.consumed)
+#define has_arrived (arrived - count_began_at - R.taken)
+#ifdef BUG_TRUST_NEW_COUNT
+#define is_count_good true
+#else
+#define is_count_good (!is_count_new)
+#endif
+#ifdef BUG_FREE_BEFORE_ARRIVAL
+#define kernel_has_all true
+#else
+#define kernel_has_all (!was_thawed && (taken - R.taken >= in_ring || is_count_good && has_arrived >= in_ring))
+#endif
+// By the bell's lock, or by the agent's word from before the memory was parted.
+#define is_proved_killed \
+  (R.state != NONE && !R.has_left && (!R.is_final || R.has_died) && fate != IN_DOUBT && !is_reset_chosen)
+
+active proctype reader() {
+  byte taken;
+  bit was_thawed;
+#ifndef FAULTS
+end:
+#endif
   do
   :: atomic { !R.frozen && R.consumed < R.written -> deliver(R.bytes[R.consumed]); R.consumed++ }
-  :: atomic { R.frozen && R.state == NONE -> R.consumed = R.written; R.frozen = 0 }
+  :: atomic { R.frozen && R.state == NONE && kernel_has_all -> R.consumed = R.written; R.frozen = 0 }
   :: atomic { !R.armed && !R.sealed && !R.frozen && R.consumed == R.written -> R.taken = taken; R.armed = 1 }
   :: atomic { R.armed && (R.frozen || R.consumed == R.written) -> R.armed = 0 }
   :: atomic {
@@ -195,25 +256,32 @@ end:
      assert(delivered == accepted);
      break
   :: (R.frozen || R.consumed == R.written) && queue_head == arrived && reset ->
-     // The death is proved by the bell's lock, or by the agent's word from before the memory was parted.
-     if
-     :: R.state != NONE && !R.has_left && (!R.is_final || R.has_died) ->
-        if
+     atomic {
+       if
 #ifndef BUG_NO_THAW
-        :: R.frozen -> atomic {
-             R.consumed = R.consumed + arrived - R.taken - skipped; R.frozen = 0;
+       :: R.frozen && in_ring > 0 && (is_count_good || was_thawed) ->
+          if
+          :: !was_thawed && has_arrived > 0 -> R.consumed = (has_arrived < in_ring -> R.consumed + has_arrived : R.written)
+          :: else
+          fi;
+          R.frozen = 0;
 #ifndef BUG_THAW_SKIPS_TWICE
-             skipped = arrived - R.taken
+          was_thawed = 1
 #endif
-           }
 #endif
-        :: else -> assert(delivered == accepted); break
-        fi
-     :: else ->
-        // Only a kill beside a departure, between the seal and the writer's own last step, is a reset.
-        assert(W.sealed);
-        break
-     fi
+       :: else ->
+          if
+          :: R.frozen && in_ring > 0 && !is_count_good  // the read fails, since bytes may be missing
+          :: else ->
+             assert(delivered >= accepted_by_ring);
+             if
+             :: is_proved_killed -> assert(delivered == accepted && !has_crashed)
+             :: else -> assert(W.sealed || fate == IN_DOUBT)
+             fi
+          fi;
+          break
+       fi
+     }
   od
 }
 

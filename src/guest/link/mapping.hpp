@@ -90,6 +90,8 @@ struct alignas(64) Mapping {
 
   // One step of a wait that the other side could prolong. False if the channel has had its share for now.
   bool nap_within_ration();
+  // After a wait of so many steps that got what it waited for. Those count for far less.
+  void note_useful_naps(uint32_t count) { naps -= std::min(naps, count - count / 8); }
 };
 
 // Room for kMaxMappings, from the first channel on. It is never unmapped.

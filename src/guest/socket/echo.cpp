@@ -33,7 +33,9 @@ void judge_recall(Socket& socket, const channel::Ring& incoming) {
   const uint32_t consumed = incoming.consumed.load();
   const uint32_t all = socket.flow.rerouting.taken_origin + incoming.tcp_taken.load() + unread_in(incoming);
   // Otherwise another thread has judged the ring, and passed it.
-  if ((consumed & channel::Ring::kFrozen) == 0 || incoming.consumed.load() != consumed) return;
+  if ((consumed & channel::Ring::kFrozen) == 0 || incoming.consumed.load() != consumed ||
+      socket.flow.recalled.load() != Recalled::kAwaited)
+    return;
   const uint64_t before = socket.flow.echo.load();
   tcp_info info{};
   if (static_cast<uint32_t>(before >> kVerdictBits) == all ||

@@ -14,7 +14,9 @@ namespace nearwire::guest {
 [[gnu::cold]] void judge_recall(Socket& socket, const channel::Ring& incoming);
 inline void note_any_recall(Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && is_frozen(socket.incoming(*slot))) judge_recall(socket, socket.incoming(*slot));
+  if (slot != nullptr && is_frozen(socket.incoming(*slot)) &&
+      socket.flow.recalled.load() == Recalled::kAwaited)
+    judge_recall(socket, socket.incoming(*slot));
 }
 
 // Whether the kernel has yet to get all the bytes of the last recall.

@@ -39,6 +39,9 @@ struct Rerouting {
   uint8_t early_writes;   // in a row, that lacked only an acknowledgement to use the ring
 };
 
+// See recalled.hpp.
+enum class Recalled : uint8_t { kAwaited, kKept, kThawed };
+
 struct Flow {
   // The tick at which an epoll set that would hear of the socket's errors last asked the kernel, or null.
   Atomic<const uint64_t*> set_asked_at;
@@ -52,6 +55,8 @@ struct Flow {
 
   // Under the receiving turn.
   Atomic<uint32_t> shown_to;  // the position in the ring up to which the program was last shown unread bytes
+  Atomic<uint32_t> recall_end;  // for Recalled::kKept: the count of TCP bytes behind the ring's last
+  Atomic<Recalled> recalled;
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
   int64_t shown_at;       // when the writer was last shown progress

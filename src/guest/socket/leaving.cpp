@@ -94,8 +94,7 @@ void go_on_without_slot(Socket& socket) {
 // A killed peer's reset can be told for what it is only from the slot.
 bool needs_slot(Socket& socket) {
   if (socket.has(Fact::kRingIsNonsense)) return false;
-  return has_unread_in_ring(socket) || awaits_peers_run(socket) ||
-         (lacks_shown_bytes(socket) && !socket.mapping->may_be_parted(socket.slot_index)) ||
+  return has_unread_in_ring(socket) || awaits_peers_run(socket) || recalled_bytes_missing(socket) != 0 ||
          (socket.has(Fact::kPeerHasClosed) && has_unread(incoming_of(socket)));
 }
 
@@ -113,6 +112,8 @@ bool try_to_end_run(Socket& socket) {
 
 // Other holders wait for the marks to go (changing_hands.hpp).
 void show_progress_to_holders(Socket& socket) {
+  const bool has_only_recalled = !has_unread_in_ring(socket) && !awaits_peers_run(socket);
+  if (has_only_recalled && !socket.holders.is_idle()) return remove_spent_marks(socket, wire::Look::kLast);
   if (socket.holders.has_relatives()) remove_spent_marks(socket, wire::Look::kAgain);
 }
 
@@ -128,15 +129,6 @@ void wind_down(Socket& socket) {
     return;
   remove_spent_marks(socket, wire::Look::kLast);
   socket.is_wound_down = true;
-}
-
-// A segment or two leave at once, and so go before the reset.
-bool would_reset_drop_recall(const Socket& socket) {
-  constexpr uint32_t kSurelySent = 1024;
-  if (unread_in(socket.out.ring.ring()) <= kSurelySent || socket.holders.may_be_shared()) return false;
-  const linger& programs = socket.options.on_close;
-  return (programs.l_onoff != 0 && programs.l_linger == 0) || has_unread_in_ring(socket) ||
-         queued_bytes(socket.descriptor, FIONREAD) != 0;
 }
 
 void drain(Socket& socket) {
@@ -320,7 +312,6 @@ void close_socket(Socket& socket) {
     stamp_end(socket);
     seal_rings(socket);
     if (has_map_sent_in_run(socket)) abandon_run(socket);
-    if (would_reset_drop_recall(socket)) end_run_in_place(socket);
     insist_on_end_of_run(socket, Afterwards::kCloses);
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);

@@ -19,14 +19,12 @@ bool has_peer_read_everything(const Socket& socket, channel::Slot& slot) {
          (!has_unread(outgoing) || has_written_behind_end(socket));
 }
 
-uint32_t recalled_and_taken(const Socket& socket, const channel::Ring& incoming) {
-  return is_frozen(incoming) ? socket.in.tcp.bytes - incoming.tcp_taken.load() : 0;
-}
-
 // Another holder of the peer's socket has then outlived it, and the reset is that one's.
 bool has_had_others_bytes(const Socket& socket) {
   tcp_info info{};
-  if (!socket.in.tcp.known || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info)) return false;
+  if (!socket.in.tcp.known || socket.flow.recalled.load() == Recalled::kThawed ||
+      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
+    return false;
   const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
   const channel::Ring& incoming = socket.in.ring.ring();
   if (!is_frozen(incoming)) return arrived != incoming.tcp_taken.load();
@@ -116,20 +114,6 @@ void take_reset_for_fin(Socket& socket) {
   hold_taken_error(socket, static_cast<int>(-as_reported(socket, -error)));
 }
 
-// The agent may freeze the ring once more, if it has yet to hear of the death.
-bool thaw_ring(Socket& socket) {
-  channel::Reader& ring = socket.in.ring;
-  tcp_info info{};
-  if (socket.slot.load() == nullptr || !is_frozen(ring.ring()) || !has_unread(ring.ring()) ||
-      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
-    return false;
-  const uint32_t arrived = info.tcpi_bytes_received - socket.flow.rerouting.taken_origin;
-  const uint32_t sent = socket.has(Fact::kWasThawed) ? 0 : arrived - ring.ring().tcp_taken.load();
-  socket.note(Fact::kWasThawed);
-  if (!ring.collect() || !ring.thaw(sent)) socket.note(Fact::kRingIsNonsense);
-  return true;
-}
-
 void note_write_to_closed_peer(Socket& socket) {
   if (!has_unread_in_ring(socket)) take_reset_for_fin(socket);
   if (socket.error.load() == 0) hold_error(socket, EPIPE);
@@ -187,10 +171,10 @@ bool has_bytes_at_stake(const Socket& socket) {
 }
 
 bool may_lack_ring_bytes(const Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
   const bool may_be_in_ring =
-      slot != nullptr ? unread_in(socket.incoming(*slot)) > recalled_and_taken(socket, socket.incoming(*slot))
-                      : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
+      socket.slot.load() != nullptr
+          ? has_unread_in_ring(socket) || recalled_bytes_missing(socket) != 0
+          : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
   return may_be_in_ring && tcp_state(socket.descriptor) == TcpState::kClosed &&
          !fin_hides_errors(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
 }

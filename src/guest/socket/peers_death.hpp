@@ -30,10 +30,6 @@ bool has_peer_closed(Socket& socket);
 // For such a socket, once its ring has been read. The kernel then gives every holder an end of file.
 void take_reset_for_fin(Socket& socket);
 
-// For such a socket, with the receiving turn and the kernel's queue empty. A peer that is killed in its own
-// recall leaves the rest in the frozen ring. True if those bytes are now to be read there.
-bool thaw_ring(Socket& socket);
-
 // The first write behind a FIN succeeds, and draws a reset.
 void note_write_to_closed_peer(Socket& socket);
 

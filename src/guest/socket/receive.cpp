@@ -121,9 +121,11 @@ class Reception {
     slot_ = socket_.slot.load();
     if (slot_ == nullptr) return turn_to_kernel();
     if (socket_.has(Fact::kRingIsNonsense) || !socket_.in.ring.collect()) return Next::kEndForNonsense;
+    // If the ring is frozen any later, the read of it is overtaken.
+    const bool is_recalled = is_frozen(socket_.in.ring.ring());
     if (is_being_recalled(socket_) && !std::exchange(has_awaited_recall_, true)) return Next::kAwaitRecall;
     // A pipe could not give back bytes that are recalled while it takes them.
-    if (!pass_recalled(socket_) || transfer_.kernel_only)
+    if ((is_recalled && !pass_recalled(socket_)) || transfer_.kernel_only)
       return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;
     if (socket_.in.ring.unread() > 0) {
       if (!prove_run(socket_)) return Next::kEndForNonsense;
@@ -341,10 +343,7 @@ class Reception {
     long result = call_kernel();
     end_kernel_call(result);
     if (result == kTryAgain) return true;
-    if (stands_for_fin(result)) {
-      if (thaws_ring()) return true;
-      result = 0;
-    }
+    if (stands_for_fin(result)) result = 0;
     const bool has_failed = has_taken_fatal_error(descriptor(), result);
     const bool ended = has_failed || (result == 0 && transfer_.size > 0);
     // It may have taken a slot during the call, and even left it again.
@@ -352,6 +351,10 @@ class Reception {
         slot_ != nullptr || socket_.slot.load() != nullptr || socket_.out.ring_bytes != 0;
     if (has_failed && knows_rings) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
+    if ((ended || result == kNothingAtHand) && thaws_ring()) {
+      if (has_failed) hold_taken_error(socket_, static_cast<int>(-result));
+      return true;
+    }
     if (ended && knows_rings) taking.reset(), settle_at_end(socket_);
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
@@ -374,9 +377,11 @@ class Reception {
            has_peer_closed(socket_);
   }
 
+  // Another thread may have done so.
   bool thaws_ring() {
+    if (transfer_.kernel_only || is_kernels_alone(socket_)) return false;
     const InTurn turn(socket_, socket_.in.turn);
-    return !transfer_.kernel_only && (has_unread_in_ring(socket_) || thaw_ring(socket_));
+    return has_unread_in_ring(socket_) || thaw_ring(socket_);
   }
 
   // A receive of no bytes takes an error from an empty socket. EPIPE is for writers alone.
@@ -430,7 +435,8 @@ long receive(Socket& socket, Transfer& transfer) {
 
 // While the ring has bytes, the kernel has none.
 size_t unread_bytes(Socket& socket) {
-  if (const InTurn turn(socket, socket.in.turn); has_unread_in_ring(socket) && socket.in.ring.collect())
+  if (const InTurn turn(socket, socket.in.turn);
+      (has_unread_in_ring(socket) || thaw_ring(socket)) && socket.in.ring.collect())
     return socket.flow.shown_to.store_release(socket.in.ring.collected()), socket.in.ring.unread();
   await_recalled_bytes(socket);
   note_any_recall(socket);

@@ -40,6 +40,7 @@ bool deliver(Socket& socket, channel::Reader& ring) {
 }  // namespace
 
 void refill(Socket& socket) {
+  thaw_for_refill(socket);
   const int descriptor = socket.descriptor;
   if (!has_unread_in_ring(socket) || socket.has(Fact::kWasReset) || socket.has(Fact::kRingIsNonsense) ||
       tcp_state(descriptor) != TcpState::kClosed || queued_bytes(descriptor, FIONREAD) != 0 ||
@@ -67,7 +68,7 @@ bool renew_reset(Socket& socket) {
 }
 
 void refill_between_calls(Socket& socket) {
-  if (!has_unread_in_ring(socket)) return;
+  if (!has_unread_in_ring(socket) && recalled_bytes_missing(socket) == 0) return;
   if (const TurnsIfFree turns(socket, kMillisecond); turns) refill(socket);
   settle(socket);
 }

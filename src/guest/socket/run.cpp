@@ -4,7 +4,6 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/buffer_size.hpp"
-#include "guest/socket/echo.hpp"
 #include "guest/socket/guard.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
@@ -177,25 +176,9 @@ Recall end_run(Socket& socket) {
   return Recall::kDone;
 }
 
-void end_run_in_place(Socket& socket) {
-  Atomic<uint8_t>& word = own_end(socket).run_word;
-  const channel::RunWord found{word.load()};
-  if (found.run() == Run::kRunning && !is_frozen(socket.out.ring.ring()) &&
-      word.replace(found.word, found.then(Run::kNone)))
-    socket.out.has_run = false;
-}
-
 void abandon_run(Socket& socket) {
   reset_connection(socket, socket.descriptor);
   socket.out.has_run = false;
-}
-
-bool pass_recalled(Socket& socket) {
-  if (!is_frozen(socket.in.ring.ring())) return true;
-  note_any_recall(socket);
-  if (peers_end(socket).run() != Run::kNone) return false;
-  socket.in.ring.skip_recalled();
-  return true;
 }
 
 bool is_agent_recalling(const Socket& socket) {
@@ -208,41 +191,10 @@ bool has_unread_in_ring(const Socket& socket) {
   return slot != nullptr && has_unread(socket.incoming(*slot)) && !is_frozen(socket.incoming(*slot));
 }
 
-bool is_being_recalled(const Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr) return false;
-  const channel::Ring& ring = socket.incoming(*slot);
-  return is_frozen(ring) && has_unread(ring) &&
-         __atomic_load_n(&socket.in.tcp.bytes, __ATOMIC_RELAXED) == ring.tcp_taken.load();
-}
-
 bool awaits_peers_run(const Socket& socket) {
   const channel::End& peers = peers_end(socket);
   return peers.run() != Run::kNone && !peers.has_left() &&
          !socket.mapping->may_be_parted(socket.slot_index) && !socket.has(Fact::kKernelHasEnded);
-}
-
-bool lacks_shown_bytes(const Socket& socket) {
-  if (!is_being_recalled(socket) || socket.has(Fact::kKernelHasEnded)) return false;
-  const channel::Ring& ring = socket.in.ring.ring();
-  const uint32_t shown = channel::distance(ring.consumed.load(), socket.flow.shown_to.load());
-  return shown != 0 && shown <= unread_in(ring) && queued_bytes(socket.descriptor, FIONREAD) < shown;
-}
-
-void await_recalled_bytes(const Socket& socket, bool may_block) {
-  const auto is_sending = [&] {
-    return awaits_peers_run(socket) && peers_end(socket).run() != Run::kPartlyRecalled;
-  };
-  while (is_being_recalled(socket) && (is_sending() || poll_now(socket.descriptor, POLLIN) == 0) &&
-         socket.mapping->nap_within_ration()) {
-  }
-  // They may be more than the window takes, so only an arrival renews the wait.
-  Patience patience(100 * kMillisecond);
-  for (uint32_t arrived = 0; lacks_shown_bytes(socket) && !signal_is_held();) {
-    const uint32_t now = queued_bytes(socket.descriptor, FIONREAD);
-    if (std::exchange(arrived, now) < now) patience.renew();
-    if (may_block ? !patience.nap() : !socket.mapping->nap_within_ration()) return;
-  }
 }
 
 void ask_for_recall(const Socket& socket) {

@@ -1,6 +1,7 @@
 // The guest's side of a run on a ring, and of the recall that ends it (protocol/channel/recall.hpp).
 #pragma once
 
+#include "guest/socket/recalled.hpp"
 #include "guest/socket/socket.hpp"
 #include "protocol/channel/recall.hpp"
 
@@ -16,14 +17,8 @@ bool begin_run(Socket& socket, uint32_t given);
 // Before the kernel's socket sends anything, or reaches a holder that might. If the run is over, the socket
 // may hold an error that this has met. It waits only in a socket map, for a second at most.
 Recall end_run(Socket& socket);
-// For a close that sends a reset, which would drop whatever a recall had not yet transmitted. The reader
-// takes the bytes from the ring. It does nothing if a recall has begun.
-void end_run_in_place(Socket& socket);
 // For a run that cannot be ended. The connection fails visibly.
 void abandon_run(Socket& socket);
-
-// With the receiving turn, and a slot. Passes bytes whose recall is over. False if the ring is still frozen.
-bool pass_recalled(Socket& socket);
 
 // The rest need no lock.
 
@@ -32,15 +27,8 @@ bool pass_recalled(Socket& socket);
 bool is_agent_recalling(const Socket& socket);
 // Whether the socket has a slot, and bytes that are to be read in its ring.
 bool has_unread_in_ring(const Socket& socket);
-// Whether bytes have left the ring, and no read has met them in the kernel's queue yet.
-bool is_being_recalled(const Socket& socket);
 // Whether the peer may still end its run, as far as this end can come to see.
 bool awaits_peers_run(const Socket& socket);
-// Whether the kernel has yet to get some that a peek or FIONREAD has shown in the ring.
-bool lacks_shown_bytes(const Socket& socket);
-// For a call that would miss bytes that the program may have seen. Unless it may block, it waits only a
-// moment.
-void await_recalled_bytes(const Socket& socket, bool may_block = false);
 
 // Asks the agent to end the peer's run, in case the peer makes no call. With process_lock.
 void ask_for_recall(const Socket& socket);

@@ -1,12 +1,15 @@
 #include "guest/socket/slot_marks.hpp"
 
+#include "guest/socket/recalled.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 
 wire::Owed owed_by(const Socket& socket) {
-  return {own_end(socket), peers_end(socket), socket.incoming(*socket.slot.load()),
-          socket.has(Fact::kWasReset)};
+  wire::Owed owed(own_end(socket), peers_end(socket), socket.incoming(*socket.slot.load()),
+                  socket.has(Fact::kWasReset));
+  owed.has_bytes |= has_lost_recalled_bytes(socket);
+  return owed;
 }
 
 void remove_spent_marks(const Socket& socket, wire::Look look) {

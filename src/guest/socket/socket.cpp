@@ -169,8 +169,8 @@ void drop_slot(Socket& socket) {
   socket.out.tcp.forget();
   socket.out.has_run = socket.is_wound_down = false;
   socket.out.peers_doorbell = 0;
-  for (const Fact fact :
-       {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kWasThawed, Fact::kHasAwaitedPeer})
+  socket.flow.recalled.store(Recalled::kAwaited);
+  for (const Fact fact : {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kHasAwaitedPeer})
     socket.forget(fact);
 }
 

@@ -120,14 +120,14 @@ class Reader {
     return length;
   }
 
-  // For a frozen ring whose run is over. Its bytes come over TCP.
+  // For a frozen ring whose run is over, and whose bytes have come over TCP.
   void skip_recalled() {
     collected_ = consumed_ = Tail{ring_->tail.load()}.written();
     free_unread(*view_, *ring_);
   }
 
-  // For a frozen ring whose writer has died, after `sent` of the collected bytes had come over TCP. The rest
-  // are then read here. False for nonsense.
+  // For a frozen ring whose connection has failed, after `sent` of the collected bytes had come over TCP. The
+  // rest are then read here. False for nonsense.
   [[nodiscard]] bool thaw(uint32_t sent) {
     if (sent > unread() || (sent > 0 && !pass(sent))) return false;
     ring_->consumed.store(consumed_);

@@ -8,8 +8,8 @@
 // A run begins only when TCP is empty, and a ring holds no more than its socket's send buffer takes. The
 // kernel's count of bytes tells how far a recall has come, so whoever takes one over needs no notes.
 //
-// Nobody frees a frozen ring's records while its run lasts. Afterwards its reader does, or else the last end
-// to leave the slot.
+// A frozen ring's reader frees its records once the run is over and its own kernel has their bytes. If its
+// socket closes before that, it reads the rest in place. The last end to leave the slot frees what remains.
 #pragma once
 
 #include <sys/uio.h>
