@@ -1,8 +1,11 @@
 #include "guest/socket/resetting.hpp"
 
+#include <linux/filter.h>
+
 #include <array>
 #include <bit>
 
+#include "guest/socket/patience.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 
@@ -23,6 +26,20 @@ void drop_maps_bytes(int descriptor) {
   while ((poll_now(descriptor, POLLIN | POLLRDHUP) & (POLLIN | POLLRDHUP)) == POLLIN &&
          sys(SYS_recvfrom, descriptor, bytes, sizeof bytes, MSG_DONTWAIT, nullptr, nullptr) > 0) {
   }
+}
+
+// For a socket that the kernel will not disconnect. One that hears no answer to a keepalive sends a reset and
+// closes with ETIMEDOUT, within two seconds. False if it is still open.
+bool time_out(int descriptor) {
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  if (!set_option(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_all})) return false;
+  for (const int option : {TCP_USER_TIMEOUT, TCP_KEEPIDLE, TCP_KEEPINTVL})
+    set_option(descriptor, IPPROTO_TCP, option, 1);
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  for (Patience patience(Patience::kForOwnRun); tcp_state(descriptor) != TcpState::kClosed;) {
+    if (!patience.nap()) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -47,6 +64,9 @@ void reset_connection(Socket& socket, int descriptor) {
   socket.forget(Fact::kPeerHasClosed);
   const sockaddr nowhere{AF_UNSPEC, {}};
   const bool is_disconnected = sys(SYS_connect, descriptor, &nowhere, sizeof nowhere) == 0;
+  // With no slot, nothing could say what a FIN stands for.
+  if (!is_disconnected && socket.slot.load() == nullptr && state != TcpState::kClosed && time_out(descriptor))
+    return;
   drop_maps_bytes(descriptor);
   const bool has_error = is_disconnected && is_reset_by_disconnect(state);
   if (!is_disconnected && socket.slot.load() != nullptr)
