@@ -1,6 +1,7 @@
 // A child that has ended may have left its sockets to others, who must go on seeing every byte.
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "harness/run.hpp"
 
@@ -116,10 +117,16 @@ HEAVY_CASE(Heir, IsTheParentOfAChildWhoseOwnChildHasGone) {
 
 // The child has its parent's memory and descriptors of its own, so it must leave the agent's notices alone.
 HUGE_CASE(Spawn, VforkChildThatClosesARangeLeavesNoDescriptorBehind) {
-  // Bells and the session are sockets. The one epoll set that poll sleeps on may come at any time.
+  // Bells and the session are sockets. The one epoll set that poll sleeps on may come at any time. So may a
+  // second channel, for new connections, and each side of a channel has two bells.
   const auto open_sockets = [] {
-    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
-                                 [](const auto& entry) { return entry.is_socket(); });
+    auto count = std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                                       [](const auto& entry) { return entry.is_socket(); });
+    std::ifstream maps("/proc/self/maps");
+    for (std::string line; getline(maps, line);) {
+      if (line.find("nearwire-channel") != line.npos && line.find(" 00000000 ") != line.npos) count -= 2;
+    }
+    return count;
   };
   const auto before = open_sockets();
   for (int round = 0; round < 3; ++round) {
