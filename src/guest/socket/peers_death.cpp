@@ -108,6 +108,7 @@ bool has_peer_closed(Socket& socket) {
 void take_reset_for_fin(Socket& socket) {
   int error = 0;
   const MayTakeError taking(socket);
+  take_unread_reset(socket.descriptor);
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error) || error == 0 || error == ECONNRESET)
     return;
   if (error != EPIPE) socket.forget(Fact::kPeerHasClosed);
