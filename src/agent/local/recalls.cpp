@@ -119,6 +119,16 @@ void doubt_later_reset(int socket, const SlotEnd& end) {
     end.peer().always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
+// Whether the socket has closed before they all came. Their reader then has the only copy.
+bool has_lost_recalled_bytes(int socket, const channel::Ring& incoming) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return channel::has_unread(incoming) && !wire::RecallingSocket<Kernel>(socket).given() &&
+         getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         static_cast<uint32_t>(info.tcpi_bytes_received) - incoming.tcp_taken.load() <
+             channel::unread_in(incoming);
+}
+
 // False if the kernel has no memory for the bytes.
 bool end_run(int socket, const SlotEnd& writer) {
   const channel::View view = whole_view(*writer.memory);
@@ -166,7 +176,7 @@ bool settle(int socket, const SlotEnd& end, Scope scope) {
   const bool was_killed_in_run = end.peer().run() != Run::kNone && !channel::has_unread(end.incoming()) &&
                                  dead_peers_end(socket, end) != 0;
   wire::Owed owed(end.shared(), end.peer(), end.incoming());
-  owed.has_bytes |= was_killed_in_run;
+  owed.has_bytes |= was_killed_in_run || has_lost_recalled_bytes(socket, end.incoming());
   const bool is_last = was_killed_in_run || scope == Scope::kChannel;
   if (const auto spent = wire::spent_marks(owed, is_last ? wire::Look::kLast : wire::Look::kAgain))
     change_mark(socket, F_OFD_SETLK, F_UNLCK, *spent);

@@ -82,9 +82,9 @@ void refill_for_heirs(int socket, const SlotEnd& reader) {
       ioctl(socket, FIONREAD, &queued) != 0 || queued != 0 ||
       setns(base::Descriptor(ioctl(socket, SIOCGSKNS)).get(), CLONE_NEWNET) != 0)
     return;
-  channel::freeze(ring);  // so that nobody does this twice
+  mark_own_name(socket);  // so that nobody thaws the ring
+  channel::freeze(ring);  // or does this twice
   const bool is_fin = is_reset_a_fin(reader, info) && socket_option<int>(socket, SO_ERROR) == ECONNRESET;
-  mark_own_name(socket);
   const uint32_t room = std::max(4 * all, socket_option<uint32_t>(socket, SO_RCVBUF));
   setsockopt(socket, SOL_SOCKET, SO_RCVBUFFORCE, &room, sizeof room);
   const auto send = [&, view = whole_view(*reader.memory)](int sender, uint32_t left) {
