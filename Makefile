@@ -20,6 +20,14 @@ TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt packaging/p
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
 COMPILE := cmake --build $(BUILD) --parallel $(JOBS)
 
+# The tests' builds, the sanitizers' and the earlier releases' go through ccache, which serves any checkout.
+CACHED := test-build test sanitize
+$(CACHED): export CMAKE_C_COMPILER_LAUNCHER := ccache
+$(CACHED): export CMAKE_CXX_COMPILER_LAUNCHER := ccache
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
+export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
+
 .PHONY: all deps demo demo-vms test-deps test-build test lint sanitize deb install uninstall clean
 .NOTPARALLEL:
 
