@@ -1,6 +1,7 @@
 """Runs the cases in cases/ on the kernel, and then under Nearwire in each state.
 
-NEARWIRE_CASES narrows the run to a GoogleTest pattern, such as 'Epoll.*'.
+NEARWIRE_CASES narrows the run to a GoogleTest pattern, such as 'Epoll.*'. NEARWIRE_SEED repeats its choices
+of how to migrate.
 """
 
 import os
@@ -8,7 +9,7 @@ import re
 
 import pytest
 from harness import TEST_BIN
-from mover import SHARDS, in_shards, serve_migrations
+from mover import SHARDS, in_shards, new_seed, serve_migrations
 
 PATTERNS = os.environ.get("NEARWIRE_CASES", "*").split(":")
 STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
@@ -18,6 +19,7 @@ def run_cases(make_lab, program, state):
     # With no budget, the agent refuses every offer.
     lab = make_lab(2, SHARDS, up_args=["--budget", "0"] if state == "tcp" else [])
     selection = ":".join(f"{pattern}/{state}_v?" for pattern in PATTERNS)
+    seed = new_seed()
 
     def run_shard(shard):
         env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
@@ -28,7 +30,7 @@ def run_cases(make_lab, program, state):
         def start(stdin):
             return lab.start(f"vm{shard}", *command, plain=state == "kernel", env=env, stdin=stdin)
 
-        return serve_migrations(lab, start, lambda _: f"vm{shard}")
+        return serve_migrations(lab, start, lambda _: f"vm{shard}", seed + shard)
 
     runs = in_shards(run_shard)
     failures = "".join(run.output() for run in runs if run.returncode != 0)

@@ -1,18 +1,18 @@
 """Compares Nearwire with the kernel on generated call sequences, between two VMs that migrate.
 
-NEARWIRE_SEQUENCES sets how many of each mix, and NEARWIRE_SEED repeats a run.
+NEARWIRE_SEQUENCES sets how many of each mix, and NEARWIRE_SEED repeats a run. A failure also prints
+NEARWIRE_REPLAY, which runs its one sequence so many times, for differences that depend on timing.
 """
 
 import collections
 import functools
 import json
 import os
-import random
 import socket
 
 import pytest
 from harness import TEST_BIN, Process
-from mover import SHARDS, in_shards, serve_migrations
+from mover import SHARDS, in_shards, new_seed, serve_migrations
 
 # Otherwise the ends would learn that their connections are too short for rings.
 EAGER = {"NEARWIRE_EAGER": "1"}
@@ -41,7 +41,7 @@ def run_driver(lab, shard, seed, count, mix):
     parameters = f"seed={seed} max_success={count} max_size=80 {os.environ.get('RC_PARAMS', '')}"
     env = os.environ | {"RC_PARAMS": parameters}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
-    driver = serve_migrations(lab, start, vms.__getitem__)
+    driver = serve_migrations(lab, start, vms.__getitem__, seed)
     if driver.returncode != 0:
         print(lab.cli("ss", *vms).stdout)
     return driver
@@ -53,8 +53,7 @@ def run_driver(lab, shard, seed, count, mix):
 )
 def test_sequences_give_the_kernels_answers(make_lab, mix, usual_count, least_on_rings):
     count = int(os.environ.get("NEARWIRE_SEQUENCES", usual_count))
-    seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
-    print(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}", flush=True)
+    seed = new_seed()
     lab = make_lab(2, 2 * SHARDS)
     drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-count // SHARDS), mix))
     if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
@@ -64,5 +63,7 @@ def test_sequences_give_the_kernels_answers(make_lab, mix, usual_count, least_on
         totals.update(json.loads(driver.output().splitlines()[-1]))
     print(f"seed {seed}: {dict(totals)}")
     assert totals["sequences"] >= count
+    if "NEARWIRE_REPLAY" in os.environ:
+        return
     assert all(totals[each] > 0 for each in ("migrations", "short_writes", "sleeps"))
     assert totals["sends_on_rings"] > totals["sends"] * least_on_rings

@@ -138,8 +138,10 @@ bool must_get_busier(const Socket& socket) {
   return may_end_with(socket) || (is_too_quiet() && !eager);
 }
 
+// The socket's watches count arrivals by its slot, so they must have heard the last of the old one.
 bool may_seek(const Socket& socket) {
-  return socket.is(State::kFresh) && wants_slot(socket) && !must_get_busier(socket) &&
+  return socket.is(State::kFresh) && (socket.news.load() & SocketNews::kLeftSlot) == 0 &&
+         wants_slot(socket) && !must_get_busier(socket) &&
          (eager || !socket.offering.needs_agent || socket.offering.traffic >= points_for_agent(socket)) &&
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }

@@ -91,10 +91,13 @@ bool register_case([[maybe_unused]] const char* suite, const char* name, Body bo
   return true;
 }
 
+// The request names its case, since a failed migration can leave this process frozen.
 void migrate() {
-  char byte = 'm';
-  must(TEMP_FAILURE_RETRY(write(runner, &byte, 1)), "asking for a migration");
-  EXPECT_EQ(TEMP_FAILURE_RETRY(read(runner, &byte, 1)), 1) << "the migration failed";
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  char request[256] = "m";
+  (void)snprintf(request + 1, sizeof request - 1, "%s.%s", test.test_suite_name(), test.name());
+  must(TEMP_FAILURE_RETRY(write(runner, request, strlen(request))), "asking for a migration");
+  EXPECT_EQ(TEMP_FAILURE_RETRY(read(runner, request, 1)), 1) << "the migration failed";
 }
 
 void step() {

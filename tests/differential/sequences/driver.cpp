@@ -4,6 +4,7 @@
 // Nearwire, and compares the answers. The addresses are the server's. The ENDs are descriptors that lead to
 // the plain client and server, then to those under Nearwire. Writing 0 or 1 to standard input has the
 // client's or the server's VM moved to the other host. RC_PARAMS gives the seed and the number of sequences.
+// NEARWIRE_REPLAY, which a failure prints, makes each of them that failure's.
 #include <arpa/inet.h>
 #include <unistd.h>
 
@@ -28,9 +29,9 @@ constexpr std::chrono::seconds kRingsLimit{10};
 // arriving data. So they send it one packet.
 constexpr uint32_t kOnePacket = 1000;
 
-void ask_runner(uint8_t request) {
-  must(write(STDIN_FILENO, &request, 1), "asking the runner");
-  if (read(STDIN_FILENO, &request, 1) != 1) _exit(1);
+void ask_runner(std::string request) {
+  must(write(STDIN_FILENO, request.data(), request.size()), "asking the runner");
+  if (read(STDIN_FILENO, request.data(), 1) != 1) _exit(1);
 }
 
 struct Totals {
@@ -54,6 +55,7 @@ class Driver {
 
   void check(bool ipv6, const std::vector<Step>& steps) {
     log_ << "(the next sequence begins)\n";
+    replay_ = to_text({ipv6, steps});
     connect(ipv6);
     // Only earlier sequences can be the cause, so there is nothing to shrink.
     if (!rejoin()) give_up("a new connection did not move to rings");
@@ -204,12 +206,13 @@ class Driver {
 
   // The connections stay as they are, for the runner to look at.
   [[noreturn]] void give_up(const char* reason) {
-    std::cout << log_.str() << reason << std::endl;
+    std::cout << log_.str() << reason << "\nNEARWIRE_REPLAY=" << replay_ << std::endl;
     _exit(1);
   }
 
   // The first is printed at once, since one that depends on timing is lost in shrinking.
   void fail() {
+    log_ << "\nNEARWIRE_REPLAY=" << replay_;
     if (!std::exchange(has_failed_, true)) std::cout << "First difference:\n" << log_.str() << std::endl;
     RC_FAIL(log_.str());
   }
@@ -403,7 +406,7 @@ class Driver {
 
   void migrate(uint8_t end) {
     log_ << Step{Action::kMigrate, end} << '\n';
-    ask_runner(end);
+    ask_runner(static_cast<char>(end) + ("NEARWIRE_REPLAY=" + replay_));
     apart_ = !apart_;
     ++totals_.migrations;
   }
@@ -443,6 +446,7 @@ class Driver {
   Direction from_[2];
   Watching watches_[2];
   std::ostringstream log_{std::ios::ate};
+  std::string replay_;
   Totals totals_;
 };
 
@@ -458,6 +462,10 @@ int main(int argc, char** argv) {
   Driver driver(argv + 1);
   auto rare = rare_sequences();
   const bool same = rc::check("Nearwire answers as the kernel does", [&] {
+    if (const char* text = getenv("NEARWIRE_REPLAY")) {
+      const Replay replay = from_text(text);
+      return driver.check(replay.ipv6, replay.steps);
+    }
     // As part of the first case. A difference there is printed, and is not shrunk.
     for (const auto& steps : std::exchange(rare, {})) driver.check(false, steps);
     const bool ipv6 = *rc::gen::arbitrary<bool>();

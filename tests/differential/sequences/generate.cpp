@@ -1,5 +1,8 @@
 #include "sequences/generate.hpp"
 
+#include <algorithm>
+#include <sstream>
+
 namespace nearwire::differential {
 namespace {
 
@@ -124,10 +127,47 @@ std::vector<std::vector<Step>> rare_sequences() {
       // The reset for a peer's death is handed back behind bytes that have spilled.
       {{kSend, 0, 0, 1}, {kSend, 1, 0, 1'500'000}, {kDie, 1}, {kLowWater, 0, 0, 2}},
       {{kSend, 0, 0, 1}, {kSend, 1, 0, 1'500'000}, {kDie, 1}, {kPass, 0}, {kSend, 0, 0, 1}},
+      // One write leaves a slot with arrivals that no wait has reported, and takes another.
+      {{kWatch, 1, way(kWatchModes, "edge-in")},
+       {kSend, 0, 0, 5},
+       {kRecv, 0, way(kRecvWays, "splice"), 5},
+       {kSend, 1, 0, 160'880},
+       {kEvents, 1}},
+      {{kWatch, 1, edge}, {kEvents, 1}, {kRejoin, 0}, {kLowWater, 0, 0, 2}, {kSend, 1, 0, 5}, {kEvents, 1}},
       // An orphan is left with unread bytes, and its VM is parted from the writer's.
       {{kSend, 0, 0, 1}, {kSucceed, 1, way(kSuccessions, "kill")}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
       {{kSend, 1, 0, 1}, {kSucceed, 0, way(kSuccessions, "kill")}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
   };
+}
+
+std::string to_text(const Replay& replay) {
+  std::ostringstream text;
+  text << (replay.ipv6 ? 6 : 4);
+  for (const Step& step : replay.steps) {
+    text << ',' << kActionNames[static_cast<int>(step.action)] << ':' << int{step.end} << ':'
+         << int{step.variant} << ':' << step.size;
+  }
+  return text.str();
+}
+
+Replay from_text(std::string text) {
+  std::ranges::replace_if(
+      text, [](char each) { return each == ',' || each == ':'; }, ' ');
+  std::istringstream words(text);
+  int family = 0;
+  words >> family;
+  Replay replay{family == 6, {}};
+  for (std::string name; words >> name;) {
+    const auto* const action = std::ranges::find(kActionNames, name);
+    int end = 0;
+    int variant = 0;
+    uint32_t size = 0;
+    if (action == std::end(kActionNames) || !(words >> end >> variant >> size))
+      throw std::invalid_argument("the replay has a bad step: " + name);
+    replay.steps.push_back({static_cast<Action>(action - kActionNames), static_cast<uint8_t>(end),
+                            static_cast<uint8_t>(variant), size});
+  }
+  return replay;
 }
 
 std::ostream& operator<<(std::ostream& out, const Step& step) {

@@ -21,6 +21,14 @@ rc::Gen<std::vector<Step>> sequences(Mix mix);
 // Sequences that once showed a difference, and that chance makes only once in tens of thousands.
 std::vector<std::vector<Step>> rare_sequences();
 
+// One sequence, as a word for the shell.
+struct Replay {
+  bool ipv6;
+  std::vector<Step> steps;
+};
+std::string to_text(const Replay& replay);
+Replay from_text(std::string text);
+
 std::ostream& operator<<(std::ostream& out, const Step& step);
 
 }  // namespace nearwire::differential
