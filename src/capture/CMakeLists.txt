@@ -1,5 +1,5 @@
 add_library(nearwire_capture STATIC capture.cpp packets.cpp taps.cpp)
-target_link_libraries(nearwire_capture PUBLIC nearwire_process nearwire_sockets)
+target_link_libraries(nearwire_capture PUBLIC nearwire_agent)
 target_link_libraries(nearwire_parts INTERFACE nearwire_capture)
 
 # A program of its own, so that the agent does not load Wireshark's libraries.

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "agent/common/mapped_file.hpp"
+#include "agent/common/memory_group.hpp"
 #include "agent/processes/process.hpp"
 #include "protocol/wire/mailbox.hpp"
 #include "protocol/wire/tap.hpp"
@@ -49,6 +50,11 @@ bool renew(Tap& tap) {
   return Tap::holds(until, now) && tap.until.replace(until, now + Tap::kLease);
 }
 
+// What a guest may record at its own cost, before its tap has been found. Many may share its cgroup.
+uint32_t guests_share(const Process& process) {
+  return std::clamp<int64_t>(agent::unused_memory(process.read("cgroup")) / 1024, 4096, sizeof(Tap::records));
+}
+
 }  // namespace
 
 struct Taps::Attached {
@@ -57,9 +63,18 @@ struct Taps::Attached {
   agent::MappedFile<Tap> memory;
   uint64_t read = memory->read.load();
   uint64_t dropped_bytes = 0;
+  uint32_t filled = 0;
   uint64_t latest = 0;                                           // counter
   bool is_over = false;                                          // after one more drain
   std::unordered_map<uint64_t, std::array<uint32_t, 2>> next{};  // offsets, by cookie and direction
+
+  // The pages are then charged to this process, and not to a container that may be near its limit.
+  void fill(uint64_t wanted) {
+    const uint32_t size = wanted < Tap::kCapacity ? wanted : sizeof(Tap::records);
+    if (size <= filled || fallocate(file.get(), 0, offsetof(Tap, records), size) != 0) return;
+    filled = size;
+    if (size > memory->filled.load()) memory->filled.store(size);
+  }
 };
 
 Taps::Taps(std::set<ino_t> namespaces, Filter filter) : namespaces_(std::move(namespaces)), filter_(filter) {
@@ -91,6 +106,7 @@ Taps::~Taps() {
   // An idle process keeps its tap until its next read or write.
   for (const auto& [inode, tap] : taps_) {
     tap->memory->until.store(0);
+    tap->memory->filled.store(0);
     fallocate(tap->file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offsetof(Tap, records),
               Tap::kCapacity);
   }
@@ -106,6 +122,8 @@ void Taps::search() {
                    if (tap != memfds.end() && attach(netns, tap->inode, process.open(*tap), found)) {
                      seen.insert(tap->inode);
                    } else {
+                     mailbox.tap_port.store(filter_.port);
+                     mailbox.tap_filled.store(guests_share(process));
                      mailbox.notices.fetch_or(wire::kTapNotice);
                    }
                  });
@@ -128,10 +146,10 @@ bool Taps::attach(ino_t netns, ino_t inode, base::Descriptor file, Figures& foun
   if (!renew(*memory)) return false;
   memory->port.store(filter_.port);
   memory->skips_bytes.store(filter_.skips_bytes ? 1 : 0);
-  // The pages are then charged to this process, and not to a container that may be near its limit.
-  if (!filter_.skips_bytes) fallocate(file.get(), 0, 0, sizeof(Tap));
+  auto tap = std::make_unique<Attached>(Attached{netns, std::move(file), std::move(memory)});
+  if (!filter_.skips_bytes) tap->fill(Tap::kCapacity);
   const std::lock_guard locked(lock_);
-  taps_[inode] = std::make_unique<Attached>(Attached{netns, std::move(file), std::move(memory)});
+  taps_[inode] = std::move(tap);
   return true;
 }
 
@@ -140,6 +158,8 @@ void Taps::drain(Attached& tap, std::vector<Transfer>& transfers) {
   Tap& memory = *tap.memory;
   const uint64_t written = memory.written.load();
   if (tap.next.size() > kMostSockets) tap.next.clear();
+  // A trial taps all of a host's processes, of which most are quiet.
+  if (8 * written > tap.filled) tap.fill(16 * written);
   while (written - tap.read - 1 < Tap::kCapacity) {
     const unsigned char* const place = memory.records + tap.read % Tap::kCapacity;
     wire::TapRecord record{};
@@ -148,7 +168,7 @@ void Taps::drain(Attached& tap, std::vector<Transfer>& transfers) {
     const sockets::Flow flow{endpoint_of(record.local), endpoint_of(record.remote)};
     const uint32_t expected =
         std::exchange(tap.next[record.cookie][record.is_write != 0 ? 1 : 0], record.offset + record.length);
-    // The guest records everything until it has been given the filter.
+    // A tap that a killed reader has left has had another filter.
     if (filter_.port == 0 || flow.local.port == filter_.port || flow.remote.port == filter_.port) {
       transfers.push_back({record.counter, tap.netns, record.cookie, flow, record.is_write != 0,
                            record.has_dialled != 0, record.offset - expected, record.length,

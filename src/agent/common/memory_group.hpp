@@ -14,6 +14,9 @@
 
 namespace nearwire::agent {
 
+// How far a process's cgroups are from their nearest limit. `cgroups` is the text of /proc/PID/cgroup.
+int64_t unused_memory(const std::string& cgroups);
+
 class MemoryGroup {
  public:
   // The same object for all processes of one cgroup. `cgroups` is the text of /proc/PID/cgroup. Call it on

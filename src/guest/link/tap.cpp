@@ -10,7 +10,13 @@
 namespace nearwire::guest {
 namespace {
 
+// From the mailbox. A forked child's is blank, so the child goes by its parent's.
+uint32_t first_port;
+uint32_t first_filled;
+
 TapMemory* make_tap() {
+  if (const uint32_t filled = mailbox->tap_filled.load())
+    first_filled = filled, first_port = mailbox->tap_port.load();
   if (!file_may_hold(sizeof(TapMemory))) return nullptr;
   const GuestTakesNumbers taking;
   const long file = sys(SYS_memfd_create, wire::kTapName, MFD_CLOEXEC | MFD_ALLOW_SEALING);
@@ -20,7 +26,10 @@ TapMemory* make_tap() {
   void* const memory = is_ready ? map_memory(sizeof(TapMemory), MAP_SHARED, static_cast<int>(file)) : nullptr;
   sys(SYS_close, file);
   auto* const made = static_cast<TapMemory*>(memory);
-  if (made != nullptr) made->until.store(__builtin_ia32_rdtsc() + wire::Tap::kLease);
+  if (made == nullptr) return nullptr;
+  made->port.store(first_port);
+  made->filled.store(first_filled);
+  made->until.store(__builtin_ia32_rdtsc() + wire::Tap::kLease);
   return made;
 }
 

@@ -23,7 +23,9 @@ bool has_wanted_port(const wire::TapRecord& record) {
 // False if there is no room.
 bool append(wire::TapRecord record, Transfer& transfer, size_t position) {
   const uint64_t written = tap->written.load();
-  if (written + record.span() - tap->read.load() > wire::Tap::kCapacity) return false;
+  if (written + record.span() - tap->read.load() > wire::Tap::kCapacity ||
+      written % wire::Tap::kCapacity + record.span() > tap->filled.load())
+    return false;
   unsigned char* const place = tap->records + written % wire::Tap::kCapacity;
   if (record.kept != 0 && !transfer.show(position, {place + sizeof record, record.kept})) record.kept = 0;
   __builtin_memcpy(place, &record, sizeof record);

@@ -141,6 +141,10 @@ struct Mailbox {
   Atomic<uint64_t> network_changed_at;    // the host's, its own or a peer's. Like nearwire_ticket::dialled_at
   Atomic<uint32_t> is_crowded;            // so only busy processes get rings (guest/link/meeting.hpp)
 
+  // A tap's reader sets these before its notice: the first values of Tap::port and Tap::filled.
+  Atomic<uint32_t> tap_port;
+  Atomic<uint32_t> tap_filled;
+
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);
     notices.fetch_or(kArrivals);

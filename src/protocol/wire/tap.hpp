@@ -2,7 +2,9 @@
 //
 // The reader, which is root, posts a notice in the process's mailbox. The guest then makes a memfd with a Tap
 // in it, and the reader finds that among the process's mappings. Neither the agent nor a channel has a part
-// in it. The guest never waits: what does not fit is dropped and counted. The reader trusts nothing in a tap.
+// in it. A page is charged to whoever touches it first, so the reader makes the pages, and until then allows
+// only a sliver of the room in the guest's cgroup. The guest never waits: what does not fit is dropped and
+// counted. The reader trusts nothing in a tap.
 #pragma once
 
 #include <netinet/in.h>
@@ -45,6 +47,7 @@ struct Tap {
   channel::Atomic<uint64_t> until;
   channel::Atomic<uint32_t> port;         // reader: if not 0, only the connections with it at either end
   channel::Atomic<uint32_t> skips_bytes;  // reader
+  channel::Atomic<uint32_t> filled;       // reader: the guest may use so many bytes of `records`
   alignas(64) channel::Atomic<uint64_t> read;
   alignas(64) channel::Atomic<uint64_t> written;
   channel::Atomic<uint64_t> dropped_bytes;
