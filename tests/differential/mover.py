@@ -22,7 +22,7 @@ def in_shards(work, count=SHARDS):
 
 
 def serve_migrations(lab, start, vm_for, seed):
-    """Calls start(stdin=...), and until that process ends moves the VM that the first byte of each request names.
+    """Calls start(stdin=...), and until that process ends moves the VM that each request's first byte names.
 
     The rest of a request says what the process is doing, for the report of a migration that fails.
     """

@@ -9,7 +9,6 @@ Six workers stay busy with 12 MiB left under their limit, while each command rec
 import os
 import subprocess
 import time
-from pathlib import Path
 
 from rig.commands import NEARWIRE, nw, until
 from rig.pair import End, run
