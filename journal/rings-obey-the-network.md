@@ -1,5 +1,7 @@
 # Rings obey the network
 
+Rules are now enforced by [each connection's next write](a-write-proves-the-network.md). The reference at the end is of today, and the rest is of the design before that.
+
 ## The problem
 
 A connection on rings sends no packets, so it never met a rule that was added later. In a trial of 0.5.0 by a model in the part of an operator, 19,000 Redis commands passed
@@ -100,29 +102,27 @@ These are the present rules in full. The manual has the common cases.
 
 ### Rings obey the network
 
-A connection on rings sends no packets of its own, so the agent *probes* it: the socket sends one empty TCP segment, which the peer's kernel answers.
-If either packet is stopped, the connection leaves its rings, and `ss` says `blocked by the network`. It then hangs or is reset, as it would on TCP.
-It gets rings again once TCP has carried its bytes. A rule that lets established connections through takes no rings away.
+A connection on rings sends no packets of its own. So after a change of the network, each end's next write goes over TCP, and its ring is used again only once that has been acknowledged.
+A blocked connection then hangs or is reset, as it would on TCP, and `ss` says `blocked by the network`.
 
-| What blocks the connection | It leaves its rings within |
+The agent also *probes* each connection now and then: the socket sends one empty TCP segment, which the peer's kernel answers. If either packet is stopped, the connection leaves its rings.
+
+| What blocks the connection | Its bytes stop within |
 |---|---|
 | A change of nftables, iptables, ipsets, tc, links, addresses, routes or forwarding, in the host's namespace or either VM's. A deleted conntrack entry | 1 s |
 | Anything that gives no event there: an eBPF policy, ebtables-legacy, a neighbour's entry, or a firewall in another namespace. The deletion of a conntrack entry that is older than the agent | `probe_seconds` and 8 s, so 38 s by default |
 
-These times have three limits:
+These times have two limits:
 
-- After changes, the agent probes up to 4,096 connections at once and 1,000 a second from then on. Beyond that, one connection stands for all that go from the same VM to the same port of another.
-  A rule that blocks only some of those, by the client's port or user or by one of a VM's addresses, may then take the longer time.
-- A probe has no bytes. So a rule that limits a rate or reads the payload applies only to connections that you [keep on TCP](../docs/operations.md#sending-traffic-to-tcp).
-- Nobody probes while the agent is down. The next agent probes every connection as it starts.
+- A rule that limits a rate or reads the payload applies only to connections that you [keep on TCP](../docs/operations.md#sending-traffic-to-tcp).
+- Nobody watches while the agent is down. The next agent probes every connection as it starts.
 
 A lost packet or a paused VM can also leave a probe unanswered. That costs some time on TCP, and never the connection.
 
 ### Firewalls and service addresses
 
 The probes also keep a connection in a stateful firewall's table, so they come sooner than `probe_seconds` if a conntrack timeout requires.
-An idle connection sends its first request over TCP, and is probed as it takes rings, if the network has changed since its handshake.
-After `conntrack -F`, a lost translation still resets a connection that sends over TCP before its probe.
+After `conntrack -F`, a lost translation resets a connection whose server writes first, as it does on TCP.
 
 A ticket sees through any translation of addresses. Without one, a connection to a service address uses rings only behind NAT in conntrack's default zone, IPVS
 with `net.ipv4.vs.conntrack=1`, or socket hooks such as Cilium's. Every connection stays on TCP behind a proxy or firewall that changes its sequence numbers.

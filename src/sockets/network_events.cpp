@@ -42,9 +42,10 @@ void keep_commits_and_deletions(const Netlink& netlink) {
   set_option(netlink.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{filter.size(), filter.data()});
 }
 
-// Each new link gets such routes of IPv6, a second or two late, and no connection on rings takes them.
+// Each new link gets such routes of IPv6, a second or two late, and they block nothing.
 bool is_for_own_link(const nlmsghdr& event, int size) {
-  if (!mnl_nlmsg_ok(&event, size) || (event.nlmsg_type != RTM_NEWROUTE && event.nlmsg_type != RTM_DELROUTE))
+  if (!mnl_nlmsg_ok(&event, size) || event.nlmsg_type != RTM_NEWROUTE ||
+      static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&event))->rtm_protocol != RTPROT_KERNEL)
     return false;
   const auto note_target = [](const nlattr* attribute, void* is_local) {
     if (mnl_attr_get_type(attribute) == RTA_DST && mnl_attr_get_payload_len(attribute) == sizeof(in6_addr)) {

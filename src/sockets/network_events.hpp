@@ -3,6 +3,7 @@
 // namespace but the constructing thread's, and nothing here waits.
 #pragma once
 
+#include <array>
 #include <set>
 
 #include "sockets/netlink.hpp"
@@ -22,6 +23,10 @@ class NetworkEvents {
   int follow(int netns);
   [[nodiscard]] int own_id() const { return own_id_; }
 
+  // One is readable when there may be news.
+  [[nodiscard]] std::array<int, 2> descriptors() const {
+    return {routing_.descriptor(), netfilter_.descriptor()};
+  }
   // What has happened since the last call.
   News take();
 

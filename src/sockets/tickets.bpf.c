@@ -232,7 +232,7 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
     ticket->peers_ports[index] = peer.ports[index];
   }
   ticket->has_dialled = stored->firsts.has_dialled;
-  if (ticket->has_dialled) ticket->dialled_at = own.bond;
+  ticket->dialled_at = ticket->has_dialled ? own.bond : peer.bond;
   if (peer.name != 0 && peer.name != TICKET_WITHDRAWN) describe(socket, tcp, &stored->firsts, ticket);
 }
 

@@ -28,6 +28,19 @@ uint64_t excess(int64_t counted, uint64_t seen, int64_t& ahead) {
   return std::max<int64_t>(difference, 0);
 }
 
+// Bytes that the sender's own namespace refuses count as sent, but stay unsent though the window is open.
+bool is_stuck(const tcp_info& info) {
+  return info.tcpi_retransmits > 1 ||
+         (info.tcpi_unacked == 0 && info.tcpi_notsent_bytes != 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss &&
+          info.tcpi_bytes_sent - info.tcpi_bytes_retrans > info.tcpi_bytes_acked);
+}
+
+uint32_t quiet_ms(const tcp_info& info) {
+  return info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0
+             ? UINT32_MAX
+             : std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv);
+}
+
 }  // namespace
 
 double messages_in(const Amount& amount, uint32_t segment_bytes) {
@@ -134,10 +147,10 @@ Traffic TrafficReader::read(Scope scope) {
     if (!known.emplace(socket.cookie, Known{sent, info.tcpi_bytes_retrans, before.translated}).second)
       continue;
     if (scope == Scope::kSenders && recent.bytes == 0) continue;
-    traffic.connections.push_back({socket.flow, socket.flow, socket.cookie,
-                                   socket.state == State::kEstablished, socket.inode, sent.bytes,
-                                   info.tcpi_bytes_received, recent, socket.interface, sent.segments,
-                                   info.tcpi_snd_mss, info.tcpi_data_segs_in});
+    traffic.connections.push_back(
+        {socket.flow, socket.flow, socket.cookie, socket.state == State::kEstablished, socket.inode,
+         sent.bytes, info.tcpi_bytes_received, recent, socket.interface, sent.segments, info.tcpi_snd_mss,
+         info.tcpi_data_segs_in, is_stuck(info), quiet_ms(info)});
   }
   known_ = std::move(known);
   knows_connections_ = true;

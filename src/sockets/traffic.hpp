@@ -73,6 +73,9 @@ struct Traffic {
     uint64_t segments = 0;       // that `sent` took
     uint32_t segment_bytes = 0;  // the most that one holds
     uint64_t received_segments = 0;
+    bool is_stuck = false;  // the network has dropped its bytes, or their acknowledgements, time and again
+    // Since it last sent or received a byte, or UINT32_MAX if some of its own have yet to be acknowledged.
+    uint32_t quiet_ms = 0;
     Flow outside{};  // as in Translation
   };
 

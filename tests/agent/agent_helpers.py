@@ -1,10 +1,12 @@
 """Checked traffic between lab VMs, and an agent that runs outside any lab."""
 
+import contextlib
 import json
 import os
 import subprocess
 from pathlib import Path
 
+from cgroups import cgroup_with_tickets
 from harness import NEARWIRE, PYTHON, Process, wait_until
 
 ECHO_PEER = Path(__file__).with_name("echo_peer.py")
@@ -43,9 +45,14 @@ def start_echo(lab, client="vm0", server="vm1", address=None, port=PORT):
 
 
 class LoneAgent:
-    """An agent in network and mount namespaces of its own, with an empty /run."""
+    """An agent in network and mount namespaces of its own, with an empty /run.
 
-    def __init__(self, folder, *args, program=NEARWIRE, env=None):
+    With `tickets`, the sockets of the programs that it starts have tickets, as on a host with the package.
+    """
+
+    def __init__(self, folder, *args, program=NEARWIRE, env=None, tickets=False):
+        self.cgroups = contextlib.ExitStack()
+        self.group = self.cgroups.enter_context(cgroup_with_tickets()) if tickets else None
         self.env = os.environ | {"NEARWIRE_STATE_DIR": str(folder / "state")} | (env or {})
         self.processes = []
         prepare = 'mount -t tmpfs run /run && ip link set lo up && exec "$@"'
@@ -60,6 +67,7 @@ class LoneAgent:
         for process in [*self.processes, self.process]:
             process.kill_group()
             print(process.output())
+        self.cgroups.close()
 
     def _beside(self, command):
         return ["nsenter", f"--target={self.process.pid}", "--net", "--mount", *map(str, command)]
@@ -70,7 +78,8 @@ class LoneAgent:
         return done
 
     def start(self, *command, **options):
-        self.processes.append(Process(self._beside(command), env=self.env, **options))
+        joining = ["sh", "-ec", f'echo 0 >{self.group}/cgroup.procs; exec "$@"', "sh"] if self.group else []
+        self.processes.append(Process(joining + self._beside(command), env=self.env, **options))
         return self.processes[-1]
 
     def cli(self, *args, check=True):

@@ -79,10 +79,10 @@ class Talk:
         return self.agent.status()["totals"]["paired_connections"]
 
 
-@pytest.fixture
-def agent(folder):
+@pytest.fixture(params=["tickets", "offers"])
+def agent(folder, request):
     """It makes no periodic probes, which would hide an event that is missed."""
-    with LoneAgent(folder, "--set", "probe_seconds=0") as running:
+    with LoneAgent(folder, "--set", "probe_seconds=0", tickets=request.param == "tickets") as running:
         yield running
 
 
@@ -147,7 +147,7 @@ def test_a_rule_for_one_clients_port_spares_the_others(agent):
     talk.assert_well(ports[0]), talk.assert_well(ports[2])
 
 
-def test_one_connection_stands_for_its_route_where_there_are_too_many_to_probe(agent):
+def test_a_rule_holds_for_thousands_of_idle_connections(agent):
     talk = Talk(agent, count=4500, ports=(7000, 7001))
     talk.ask(talk.client, "rest"), talk.ask(talk.server, "rest")
     since = talk.sh(table("forward", "tcp dport 7001 drop"))
@@ -179,8 +179,9 @@ def test_rules_that_let_established_connections_through_cost_them_no_rings(agent
     assert talk.pairings() == before
 
 
-def test_a_block_with_no_event_takes_effect_with_the_periodic_probe(folder):
-    with LoneAgent(folder, "--set", "probe_seconds=2") as agent:
+@pytest.mark.parametrize("tickets", [True, False], ids=["tickets", "offers"])
+def test_a_block_with_no_event_takes_effect_with_the_periodic_probe(folder, tickets):
+    with LoneAgent(folder, "--set", "probe_seconds=2", tickets=tickets) as agent:
         talk = Talk(agent)
         time.sleep(0.8)
         since = talk.sh("ip neighbour replace 10.0.2.2 lladdr 02:00:00:00:00:99 dev b")

@@ -11,11 +11,17 @@ from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, register, route_to,
 from harness import NEARWIRE, PYTHON, wait_until
 
 SERVICE = {4: "10.96.0.1", 6: "fd96::1"}
+EITHER_WAY = pytest.mark.parametrize("tickets", [True, False], ids=["tickets", "offers"])
 
 
 @pytest.fixture
-def agent(folder):
-    with LoneAgent(folder) as running:
+def tickets():
+    return False
+
+
+@pytest.fixture
+def agent(folder, tickets):
+    with LoneAgent(folder, tickets=tickets) as running:
         yield running
 
 
@@ -28,6 +34,7 @@ def start_echo(agent, address, port=PORT, client="a", server="b"):
     return peer(client, port, address, stdin=subprocess.PIPE)
 
 
+@EITHER_WAY
 @pytest.mark.parametrize("version, place, masquerade",
                          [(4, "host", False), (4, "host", True), (6, "host", False), (4, "client", False)])
 def test_a_service_address_uses_rings(agent, version, place, masquerade):
@@ -58,9 +65,10 @@ def add_forgetful_firewall(agent):
               "net.netfilter.nf_conntrack_tcp_timeout_established=6")
 
 
+@EITHER_WAY
 @pytest.mark.parametrize("probe_seconds, survives", [(60, True), (0, False)])
-def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_seconds, survives):
-    with LoneAgent(folder, "--set", f"probe_seconds={probe_seconds}") as agent:
+def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, tickets, probe_seconds, survives):
+    with LoneAgent(folder, "--set", f"probe_seconds={probe_seconds}", tickets=tickets) as agent:
         two_vms(agent)
         add_forgetful_firewall(agent)
         client = start_echo(agent, "10.0.2.2")
@@ -87,6 +95,7 @@ def stop_between_exchanges(client):
     return False
 
 
+@EITHER_WAY
 def test_a_firewall_remembers_a_connection_that_rests_on_rings(agent):
     """A probe that waited for the next heartbeat would come after the firewall's timeout."""
     two_vms(agent)

@@ -349,7 +349,7 @@ void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> f
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
   channel.adopt(std::move(desks));
   for_each_party(channel, [&](const Party& party, int side, uint32_t) { count_desk(channel, side, party); });
-  probing_.note_change(channel.vm(0));  // nobody has watched for one
+  probing_.note_change(channel, to_broker::NetworkChanged::kUnwatched);
   const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
   if (has_grown) grown_.insert(&channel);
   // A guest can forge the record of grants, or a whole channel with itself. By the rules nobody gets so much.
@@ -392,17 +392,30 @@ void ChannelTable::recall(const Vm& vm, const wire::Recall& message) {
 void ChannelTable::recall(const Vm& vm, const wire::RecallSocket& message) {
   const auto found = vm.slots.find(message.cookie);
   if (found != vm.slots.end()) found->second.channel->recall_both(found->second.slot, found->second.side);
-  std::set<HeldChannel*> own;
-  for (const Party* party : vm.parties) {
-    if (const auto its = by_party_.find(party); its != by_party_.end())
-      own.insert(its->second.channels.begin(), its->second.channels.end());
-  }
-  for (HeldChannel* channel : own) {
+  for (HeldChannel* channel : channels_of(vm)) {
     for (const int side : {0, 1}) {
       if (const auto slot =
               &channel->vm(side) == &vm ? channel->find_claimed(message.cookie, side) : std::nullopt)
         channel->recall_both(*slot, side);
     }
+  }
+}
+
+std::set<HeldChannel*> ChannelTable::channels_of(const Vm& vm) const {
+  std::set<HeldChannel*> own;
+  for (const Party* party : vm.parties) {
+    if (const auto its = by_party_.find(party); its != by_party_.end())
+      own.insert(its->second.channels.begin(), its->second.channels.end());
+  }
+  return own;
+}
+
+void ChannelTable::note_network_change(Vm* vm, uint64_t since) {
+  (vm != nullptr ? vm->network_changed : commons_.network_changed) = Clock::now();
+  if (vm != nullptr) {
+    for (const HeldChannel* channel : channels_of(*vm)) probing_.note_change(*channel, since);
+  } else {
+    for (const auto& [id, channel] : channels_) probing_.note_change(*channel, since);
   }
 }
 

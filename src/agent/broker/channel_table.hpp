@@ -49,6 +49,8 @@ class ChannelTable {
   void widen(Party& party, const wire::Widen& message);
   void probe(Party& party, const wire::Probe& message);
   void unanswered(Party& party, const to_broker::Unanswered& message);
+  // Of the VM's network, or with null the host's. `since` is to_broker::NetworkChanged's.
+  void note_network_change(Vm* vm, uint64_t since);
   Probing& probing() { return probing_; }
 
   // Takes over a channel that an earlier agent made.
@@ -100,6 +102,7 @@ class ChannelTable {
 
   // Null unless the party has a desk at that side of the channel.
   [[nodiscard]] HeldChannel* find(uint64_t id, const Party& party, int side) const;
+  [[nodiscard]] std::set<HeldChannel*> channels_of(const Vm& vm) const;
   HeldChannel* find_with_room(const HeldChannel::Ends& ends);
   static Families families_of(const Party& one, const Party& other);
   // The channel that takes newcomers of both, and the side of the first.

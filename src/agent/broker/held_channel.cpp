@@ -169,7 +169,6 @@ bool HeldChannel::has_free_cell() const {
 void HeldChannel::count_joins() {
   if (!is_claimed() || memory().joins.load() == 0) return;
   commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name, memory().joins.exchange(0));
-  commons_.with_new_connections.insert(id_);
   control_.add(cost_of_slots(slots()));
   unused_ticks_ = 0;
 }
@@ -298,18 +297,18 @@ void HeldChannel::attach(const Pair& pair) {
   commons_.signer.write(memory(), id_, slot, lease);
   index_sockets(slot);
   commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
-  commons_.with_new_connections.insert(id_);
   unused_ticks_ = 0;
-  // A change is found only after a while, so a connection that has been quiet for longer is probed in any
-  // case.
-  constexpr int64_t kMostSettledMs = 1000;
   const auto since = std::max({ends_[0].party->began, ends_[1].party->began, commons_.network_changed,
                                vm(0).network_changed, vm(1).network_changed});
-  const auto settled_ms =
-      static_cast<uint32_t>(std::min((Clock::now() - since) / std::chrono::milliseconds(1), kMostSettledMs));
+  const auto settled_ms = static_cast<uint32_t>(
+      std::min<int64_t>((Clock::now() - since) / std::chrono::milliseconds(1), INT32_MAX));
   for (const uint16_t side : {0, 1}) {
-    const wire::Attach attach{
-        .side = side, .slot = slot, .channel = id_, .token = pair[side].token, .settled_ms = settled_ms};
+    const wire::Attach attach{.side = side,
+                              .slot = slot,
+                              .channel = id_,
+                              .token = pair[side].token,
+                              .settled_ms = settled_ms,
+                              .network_changes = memory().network_changes.load()};
     commons_.local(to_local::Tell{ends_[side].party->session, attach, {}, pair[side].cookie});
   }
 }

@@ -3,7 +3,6 @@
 #include <array>
 #include <memory>
 #include <set>
-#include <unordered_set>
 #include <vector>
 
 #include "agent/broker/sealing.hpp"
@@ -47,8 +46,7 @@ class HeldChannel {
     Errands file_errands;  // for ChannelFile's calls, which either of two VMs can hold up
     const to_local::Line& local;
     Sealing sealing{loop, local, file_errands};
-    Clock::time_point network_changed{};                  // the host's
-    std::unordered_set<uint64_t> with_new_connections{};  // channels, until Probing has seen to them
+    Clock::time_point network_changed{};  // the host's
   };
 
   // Who pays for a channel.

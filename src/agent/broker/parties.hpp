@@ -40,8 +40,12 @@ class Parties {
     channels_.adopt_sealed(party, std::move(message));
   }
   void hear(const to_broker::Firewalls& message) { channels_.probing().hear(message); }
-  void hear(const to_broker::NetworkChanged& /*message*/, Vm& vm) { channels_.probing().note_change(vm); }
-  void hear(const to_broker::HostsNetworkChanged& /*message*/) { channels_.probing().note_hosts_change(); }
+  void hear(const to_broker::NetworkChanged& message, Vm& vm) {
+    channels_.note_network_change(&vm, message.since);
+  }
+  void hear(const to_broker::HostsNetworkChanged& message) {
+    channels_.note_network_change(nullptr, message.since);
+  }
   void hear(const to_broker::Unanswered& message, Party& party) { channels_.unanswered(party, message); }
 
   [[nodiscard]] Party* find(SessionId session) const;

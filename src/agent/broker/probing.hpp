@@ -1,10 +1,11 @@
-// Keeps rings obedient to the network. Each connection on rings is probed now and then, which also keeps it
-// in firewalls' tables, and after each change of the host's network or either VM's. One whose probes go
-// unanswered is blocked: its channel is sealed, and TCP then does with it whatever the network dictates.
+// Tells each channel of the changes of the host's network and its two VMs'. Its writers then try TCP before
+// they use their rings again (guest/socket/passage.hpp), so an idle connection needs no packet of the
+// agent's.
 //
-// A dense host could not probe all its connections after each change. So beyond an allowance, one connection
-// stands for all of its route, and the others are probed as the allowance permits. The work for a change then
-// grows with the routes, and not with the connections.
+// Each connection on rings is also probed now and then, which keeps it in firewalls' tables and finds the
+// blocks that give no event. So is one that was in use at a change, since a firewall may have lost it, and
+// would drop the answer to a request that went by ring. One whose probes go unanswered has its channel
+// sealed.
 #pragma once
 
 #include <unordered_map>
@@ -25,8 +26,8 @@ class Probing {
   void add(const HeldChannel& channel);
   void remove(const HeldChannel& channel);
 
-  void note_change(Vm& vm);
-  void note_hosts_change();
+  // `since` is to_broker::NetworkChanged's.
+  void note_change(const HeldChannel& channel, uint64_t since);
   // Probes the connections that are due, well before a firewall would forget them.
   void hear(const to_broker::Firewalls& firewalls);
   // These two are for a channel of the party's.
@@ -34,28 +35,9 @@ class Probing {
   void hear(const to_broker::Unanswered& message, HeldChannel& channel);
 
  private:
-  // What a rule can tell connections apart by, unless it names the port that a client happens to have.
-  struct Route {
-    const Vm* client;
-    const Vm* server;
-    uint16_t dialled_port;
-    uint16_t servers_port;
-
-    auto operator<=>(const Route&) const = default;
-  };
-  // The channels that have connections of one route. They are probed in rotation.
-  struct Members {
-    std::set<uint64_t> ids;
-    uint64_t next = 0;           // an id
-    size_t left = 0;             // until all have been probed since the last change
-    Clock::time_point served{};  // from the allowance
-  };
-  using Routes = std::map<Route, Members>;
   struct Connection {
     uint32_t slot;
-    int dialler;      // a side
-    bool is_settled;  // that end has taken the slot
-    Route route;
+    int dialler;  // a side
   };
   using Connections = std::vector<Connection>;
   // One to_local::Probe, which is over when its handle of the channel is gone.
@@ -66,9 +48,15 @@ class Probing {
   };
   struct State {
     Clock::time_point probed = Clock::now();  // all its connections
-    std::set<Route> routes{};
-    std::vector<uint32_t> unsettled{};  // slots that a change found not yet taken
+    Clock::time_point changed{};
+    bool is_put_off = false;  // the next of those probes, for a change
     std::vector<Errand> errands{};
+  };
+  // Those of one channel that have had no probes yet.
+  struct Change {
+    uint64_t since;
+    Clock::time_point began;
+    Clock::time_point due;
   };
 
   static Connections connections_of(const HeldChannel& channel);
@@ -78,21 +66,17 @@ class Probing {
   void ask_firewalls_in(Clock::duration delay);
   void probe_if_due(HeldChannel& channel, Clock::duration interval);
 
-  void plan_round();
+  void plan_round(Clock::duration delay);
   void hold_round();
-  void set_routes(uint64_t channel, std::set<Route> routes);
-  bool see_to_new_connections(const HeldChannel& channel);
-  size_t probe_next(Routes::value_type& route, size_t most, Clock::duration patience);
-  [[nodiscard]] Clock::time_point last_change_between(const Vm& one, const Vm& other) const;
+  static bool was_in_use(const HeldChannel& channel, uint32_t slot, uint64_t since);
 
-  void block(HeldChannel& channel, const std::function<bool(const Connection&)>& is_silent);
+  void block(HeldChannel& channel, const Connections& silent);
 
   HeldChannel::Commons& commons_;
   Channels& channels_;
   std::chrono::seconds interval_;
   Drop drop_;
   std::unordered_map<uint64_t, State> states_;  // by channel
-  Routes routes_;
   Tour<Channels> tour_{commons_.loop, channels_};
   asio::steady_timer next_question_{commons_.loop};
   bool is_asking_ = false;
@@ -100,8 +84,9 @@ class Probing {
   asio::steady_timer next_round_{commons_.loop};
   bool is_round_planned_ = false;
   Clock::time_point last_round_;
-  std::optional<Clock::time_point> first_change_;  // since then
-  int64_t allowance_ = 0;                          // in probes, as of then
+  int64_t allowance_ = 0;               // in probes, as of then
+  std::map<uint64_t, Change> changes_;  // by channel
+  uint64_t served_last_ = 0;
 };
 
 }  // namespace nearwire::agent

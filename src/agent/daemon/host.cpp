@@ -116,6 +116,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   });
   local_.homes().set_enabled(settings_.homes);
   local_.homes().keep_off(records_.home_cores);
+  broker_.parties.enforce(policy());  // recovery writes it in the mailboxes of running programs
   seal_forgotten_vms(store_.forgotten(), Errands(loop));
   registry_.restore(records_);
   broker_.parties.channels().await_bells();
@@ -169,15 +170,19 @@ void Host::save_own_records() {
   store_.export_changes();
 }
 
-void Host::apply_adjustments() {
+Policy Host::policy() const {
   Policy policy = records_.adjustments.policy;
   policy.drained |= is_on_tcp_for_trial_;
   policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
   policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
   policy.wide_families = settings_.wide_families;
   policy.first_exchange = settings_.tcp_first_exchange;
+  return policy;
+}
+
+void Host::apply_adjustments() {
   save_own_records();
-  broker_.parties.enforce(std::move(policy));
+  broker_.parties.enforce(policy());
   broker_.parties.channels().set_budget(budget());
 }
 

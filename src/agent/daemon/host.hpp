@@ -70,6 +70,7 @@ class Host {
   void switch_to_tcp(const nlohmann::json& request);
   void follow_trial(bool is_on_tcp);
   void apply_adjustments();
+  [[nodiscard]] Policy policy() const;
   [[nodiscard]] std::optional<int64_t> budget() const;
 
   asio::io_context& loop_;

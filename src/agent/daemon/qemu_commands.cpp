@@ -38,11 +38,12 @@ qemu::MachineRecord record_in(const json& request, bool is_incoming) {
 Explanation explain(const Broker& broker, const Vm& vm, const serial::Listed::Row& row) {
   const sockets::Address& address = row.socket.translated.remote.address;
   const Vm* const peer = address.is_loopback() ? &vm : broker.addresses.owner(vm.spec.tenant, address);
-  if (row.pid != 0 && row.reason == wire::Reason::kNone) return {Cause::kOnRings};
+  const bool is_blocked = vm.blocked.is_blocked(row.socket);
+  if (row.pid != 0 && row.reason == wire::Reason::kNone)
+    return {is_blocked ? Cause::kBlocked : Cause::kOnRings};
   if (peer == nullptr) return {Cause::kRemote};
   if (peer->supplier != vm.supplier) return {Cause::kOtherKernel};
-  if (vm.blocked.contains(row.socket.cookie) && would_get_rings(cause_of(row.reason)))
-    return {Cause::kBlocked};
+  if (is_blocked && would_get_rings(cause_of(row.reason))) return {Cause::kBlocked};
   if (row.pid != 0) return {cause_of(row.reason)};
   if (!row.socket.established) return {Cause::kClosing};
   if (row.socket.inode == 0) return {Cause::kNotAccepted};

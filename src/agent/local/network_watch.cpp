@@ -1,5 +1,7 @@
 #include "agent/local/network_watch.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -12,6 +14,12 @@
 namespace nearwire::agent {
 namespace {
 
+using to_broker::NetworkChanged;
+
+// Legacy rules give no events.
+constexpr Clock::duration kBetweenLooks = std::chrono::milliseconds(200);
+constexpr Clock::duration kFirstRest = std::chrono::milliseconds(1);
+
 void note_change(Session& session, Clock::time_point time) {
   if (time > session.network_changed) note_network_change(session.mailbox(), session.network_changed = time);
 }
@@ -21,6 +29,7 @@ void note_change(Session& session, Clock::time_point time) {
 // Of one namespace's rules with what they were at the last look.
 struct NetworkWatch::Comparison {
   static constexpr int kRestForEach = 50;
+  static constexpr std::chrono::seconds kMostSavedRest{5};  // so that one slow reading is no change
 
   explicit Comparison(std::shared_ptr<const base::Descriptor> own) : netns(std::move(own)) {}
 
@@ -30,7 +39,8 @@ struct NetworkWatch::Comparison {
     if (Clock::now() < next_reading) return true;
     const auto before = cpu_time();
     const size_t latest = rules.digest(has_news.exchange(false));
-    next_reading = Clock::now() + (cpu_time() - before) * kRestForEach;
+    next_reading =
+        std::max(next_reading, Clock::now() - kMostSavedRest) + (cpu_time() - before) * kRestForEach;
     return std::exchange(digest, latest) != latest;
   } catch (const std::system_error& error) {
     log::debug("firewall_not_read", {{"error", error.what()}});
@@ -52,7 +62,8 @@ struct NetworkWatch::Comparison {
   std::shared_ptr<const base::Descriptor> netns;
   std::optional<Claim> descriptors;
   sockets::LegacyRules rules{netns->get()};
-  size_t digest = 0;
+  size_t digest = 0;         // as that of no rules
+  bool was_watched = false;  // by an earlier look
   Clock::time_point next_reading;
   Clock::time_point next_search;
   std::atomic<bool> has_news = false;  // since the last reading
@@ -62,6 +73,7 @@ struct NetworkWatch::Comparison {
 
 // Nobody has watched it so far.
 void NetworkWatch::add(const Site& site) {
+  hear_events();
   ids_[site.id] = events_.follow(site.netns->descriptor.get());
   changes_[site.netns->cookie] = Clock::now();
 }
@@ -96,21 +108,44 @@ void NetworkWatch::set_watching(bool is_wanted) {
   if (is_wanted == (of_host_ != nullptr)) return;
   if (!is_wanted) {
     timer_.cancel();
+    rest_timer_.cancel();
+    ears_.clear();
     return comparing_.add([host = std::exchange(of_host_, nullptr), vms = std::exchange(of_vms_, {})] {});
   }
   of_host_ = std::make_shared<Comparison>(hosts_netns_);
   events_.take();
+  rest_ = kFirstRest;
+  looked_at_.fill(__builtin_ia32_rdtsc());
   look_soon();
+  listen();
 }
 
 void NetworkWatch::look_soon() {
-  timer_.expires_after(to_broker::NetworkChanged::kLongestDelay);
+  timer_.expires_after(kBetweenLooks);
   timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled && of_host_) look();
   });
 }
 
-// The broker has the connections probed that have slots by now. Diallers that come later ask for that.
+// Each ear is given up after one event, and the rest doubles while they keep coming.
+void NetworkWatch::listen() {
+  for (const int descriptor : events_.descriptors()) {
+    asio::posix::stream_descriptor& ear = ears_.emplace_back(timer_.get_executor());
+    std::error_code failure;  // the looks then hear the events
+    ear.assign(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), failure);
+    ear.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code cancelled) {
+      if (cancelled || ears_.empty()) return;
+      ears_.clear();
+      hear_events();
+      rest_timer_.expires_after(std::exchange(rest_, std::min(2 * rest_, kBetweenLooks)));
+      rest_timer_.async_wait([this](std::error_code stopped) {
+        if (!stopped && of_host_ && ears_.empty()) listen();
+      });
+    });
+  }
+}
+
+// The broker tells the sockets that have slots by now.
 void NetworkWatch::tell_of(to_broker::HostsNetworkChanged change) {
   const Clock::time_point now = Clock::now();
   for (const auto& [vm, site] : sites_) {
@@ -132,13 +167,31 @@ void NetworkWatch::tell_of(to_broker::NetworkChanged change) {
   broker_(change);
 }
 
-template <typename Changed, typename Found>
-void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, bool has_news, bool has_legacy,
-                           Changed if_changed, Found if_helped) {
-  if (has_news) {
-    tell_of(if_changed);
-    comparison->has_news = comparison->needs_search = true;
+void NetworkWatch::hear_events() {
+  if (!of_host_) return;
+  const sockets::NetworkEvents::News news = events_.take();
+  if (!news.is_partial && news.namespaces.empty()) return;
+  has_heard_ = true;
+  const auto has_news = [&](int id, Comparison* comparison) {
+    const bool is_named = news.namespaces.contains(id);
+    if (comparison != nullptr && (is_named || news.is_partial))
+      comparison->has_news = comparison->needs_search = true;
+    return is_named;
+  };
+  if (has_news(events_.own_id(), of_host_.get()) || news.is_partial)
+    tell_of(to_broker::HostsNetworkChanged{looked_at_.back()});
+  for (const auto& [vm, id] : ids_) {
+    const auto comparison = of_vms_.find(vm);
+    if (has_news(id, comparison != of_vms_.end() ? comparison->second.get() : nullptr))
+      tell_of(NetworkChanged{vm, looked_at_.back()});
   }
+}
+
+template <typename Changed, typename Found>
+void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, bool has_legacy, Changed if_changed,
+                           Found if_helped) {
+  if_changed.since =
+      std::exchange(comparison->was_watched, true) ? looked_at_.back() : NetworkChanged::kUnwatched;
   if ((!has_legacy && !comparison->needs_search) || comparison->is_under_way.exchange(true)) return;
   comparing_.add([=, this, loop = timer_.get_executor()] {
     if (has_legacy && comparison->has_changed()) {
@@ -152,10 +205,12 @@ void NetworkWatch::compare(const std::shared_ptr<Comparison>& comparison, bool h
 
 void NetworkWatch::look() {
   look_soon();
-  const sockets::NetworkEvents::News news = events_.take();
+  hear_events();
+  if (!std::exchange(has_heard_, false)) rest_ = kFirstRest;
+  std::shift_right(looked_at_.begin(), looked_at_.end(), 1);
+  looked_at_.front() = __builtin_ia32_rdtsc();
   const bool has_legacy = sockets::LegacyRules::may_exist();
-  compare(of_host_, news.is_partial || news.namespaces.contains(events_.own_id()), has_legacy,
-          to_broker::HostsNetworkChanged{}, to_broker::HostsHelpersFound{});
+  compare(of_host_, has_legacy, to_broker::HostsNetworkChanged{}, to_broker::HostsHelpersFound{});
   for (const auto& [vm, id] : ids_) {
     const Site& site = *sites_.at(vm);
     if (site.sessions.empty()) {
@@ -169,9 +224,7 @@ void NetworkWatch::look() {
     }
     if (has_legacy && !comparison->descriptors)
       comparison->descriptors.emplace(site.descriptors, sockets::LegacyRules::kDescriptors);
-    if (news.is_partial) comparison->has_news = comparison->needs_search = true;
-    compare(comparison, news.namespaces.contains(id), has_legacy, to_broker::NetworkChanged{vm},
-            to_broker::HelpersFound{vm});
+    compare(comparison, has_legacy, NetworkChanged{vm, 0}, to_broker::HelpersFound{vm});
   }
 }
 

@@ -190,11 +190,15 @@ struct Firewalls {
 };
 // Its rules, links, routes or conntrack's table may no longer carry some connection.
 struct NetworkChanged {
-  static constexpr std::chrono::milliseconds kLongestDelay{200};
+  // For `since`: no change was seen, but nobody was watching for one.
+  static constexpr uint64_t kUnwatched = 0;
 
   VmId vm;
+  uint64_t since;  // the time-stamp counter, somewhat before the change
 };
-struct HostsNetworkChanged {};
+struct HostsNetworkChanged {
+  uint64_t since;
+};
 struct PortsKept {};
 // The host has so many processes that only the busy ones are heard from now on.
 struct CrowdBegan {};

@@ -109,7 +109,8 @@ ListedConnection Explainer::list(const Vm& vm, const sockets::Traffic::Connectio
                                  const std::unordered_set<uint64_t>& leased) {
   const Account* given = account_of(vm, {connection.cookie, connection.inode});
   const Account account = given != nullptr ? *given : Account{};
-  const bool on_rings = account.cause == Cause::kOnRings && leased.contains(connection.cookie);
+  const bool on_rings = account.cause == Cause::kOnRings && leased.contains(connection.cookie) &&
+                        !vm.blocked.is_blocked(connection);
   return {connection, account, on_rings ? Explanation{Cause::kOnRings} : explain_tcp(vm, connection)};
 }
 
@@ -230,8 +231,8 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
     return {Cause::kUnregistered};
   const Explanation why = cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};
-  return own->blocked.contains(connection.cookie) && would_get_rings(why.cause) ? Explanation{Cause::kBlocked}
-                                                                                : why;
+  return own->blocked.is_blocked(connection) && would_get_rings(why.cause) ? Explanation{Cause::kBlocked}
+                                                                           : why;
 }
 
 Explanation Explainer::explain_tcp(const Vm& vm, const sockets::Traffic::Connection& connection) {

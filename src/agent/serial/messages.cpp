@@ -68,7 +68,7 @@ FIELDS(to_broker::Began, vm, session, pid)
 FIELDS(to_broker::Said, session, message)
 FIELDS(to_broker::AskedRecall, vm, message)
 FIELDS(to_broker::Ended, session, has_died, has_exited)
-FIELDS(to_broker::NetworkChanged, vm)
+FIELDS(to_broker::NetworkChanged, vm, since)
 FIELDS(to_broker::Unanswered, session, channel, cookies)
 FIELDS(sockets::Conntrack::Entry, beyond, outbound, is_rewritten)
 
@@ -77,7 +77,8 @@ template <typename Message>
 requires std::is_same_v<std::remove_const_t<Message>, sockets::Traffic::Connection>
 auto fields(Message& whole) {
   return std::tie(whole.flow, whole.translated, whole.cookie, whole.established, whole.inode, whole.sent,
-                  whole.received, whole.recent, whole.interface, whole.segments, whole.segment_bytes);
+                  whole.received, whole.recent, whole.interface, whole.segments, whole.segment_bytes,
+                  whole.is_stuck, whole.quiet_ms);
 }
 
 template <typename Value, template <typename...> typename Template>

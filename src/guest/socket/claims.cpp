@@ -9,6 +9,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/socket/passage.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/sys/marks.hpp"
 #include "protocol/channel/claim.hpp"
@@ -36,23 +37,11 @@ bool is_in_first_exchange(const Ticket& ticket) {
          ticket.sent + ticket.taken < kLongest;
 }
 
-bool is_older_than_network(const Ticket& ticket) {
-  return ticket.has_dialled != 0 && ticket.dialled_at <= mailbox->network_changed_at.load();
-}
-
-// Rings would carry bytes past a block until a probe had failed. Whichever way the packets are lost, one end
-// hears nothing, and a probe takes longer to fail than this silence. A connection that has stood unused
-// through a change of the network tries TCP first.
-bool may_be_blocked(Socket& socket, const Ticket& ticket) {
-  constexpr uint32_t kLongestSilenceMs = 100;
-  if (!socket.offering.is_old) {
-    socket.offering.is_old = !eager && is_older_than_network(ticket);
-    return socket.offering.is_old;
-  }
+// A slot would carry nothing, and its unanswered probe would end the whole channel.
+bool is_stuck(const Socket& socket) {
   tcp_info info{};
-  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);
-  const bool awaits_answer = info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0;
-  return info.tcpi_retransmits != 0 || (awaits_answer && info.tcpi_last_ack_recv > kLongestSilenceMs);
+  return socket.offering.is_old && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         info.tcpi_retransmits != 0;
 }
 
 void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
@@ -94,8 +83,11 @@ class Taking {
                                                    : kNoSlot;
     if (slot == kNoSlot) return false;
     enter_slot(socket_, mapping, slot, &ticket_);
-    // A later change is told to the mailbox before the agent looks for the connections to probe.
-    if (is_older_than_network(ticket_)) ask_for_probe_if_quiet(socket_, 0);
+    // A change is told to the mailbox before the channel.
+    const uint32_t changes = mapping.shared->network_changes.load();
+    const bool has_tried = has_tried_network(socket_, ticket_.dialled_at);
+    begin_passage(socket_, changes, has_tried || eager);
+    if (eager && !has_tried) ask_for_probe_if_quiet(socket_, 0);
     return true;
   }
 
@@ -174,7 +166,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
       if ((mapping->lane == lane) != wants_own_lane) continue;
       const uint64_t named = desks_named(*mapping, ticket.peers_name);
       if (named == 0 || mapping->shared->is_closed()) continue;
-      if (!std::exchange(has_channel, true) && may_be_blocked(socket, ticket)) return Claim::kLater;
+      if (!std::exchange(has_channel, true) && is_stuck(socket)) return Claim::kLater;
       has_lane |= wants_own_lane;
       if (!has_lane && lane != 0) ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
       if (!wants_own_lane && !has_waited_for_lane(socket.offering)) break;

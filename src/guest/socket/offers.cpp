@@ -13,6 +13,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/socket/passage.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
@@ -35,6 +36,8 @@ constexpr uint32_t kRefusalsPerDoubling = 4;
 constexpr uint32_t kMostDoublings = 10;
 constexpr int64_t kEagerWait = 30 * kMillisecond;
 constexpr int64_t kPatientWait = 20 * kSecond;
+
+constexpr uint32_t kLongestJiffy = 10;  // milliseconds. No migration is over so soon
 
 constexpr int kTokenIndexBits = 16;
 static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
@@ -286,6 +289,13 @@ bool is_within_vm(int descriptor) {
                             [](uint8_t one, uint8_t other) { return one == other; });
 }
 
+// The kernel counts the handshake too, and its times are only as fine as its tick.
+bool has_sent_within(const Socket& socket, uint32_t milliseconds) {
+  tcp_info info{};
+  return get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         info.tcpi_last_data_sent + kLongestJiffy < std::max(milliseconds, 2 * kLongestJiffy);
+}
+
 bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.flow.reading_lead.note_restore(message.restore);
@@ -296,7 +306,8 @@ bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   enter_slot(socket, mapping, message.slot);
   note_slot(socket);
   socket.offering.refusals = 0;
-  ask_for_probe_if_quiet(socket, message.settled_ms);
+  begin_passage(socket, message.network_changes, eager || has_sent_within(socket, message.settled_ms));
+  if (eager) ask_for_probe_if_quiet(socket, message.settled_ms);
   return true;
 }
 
@@ -490,12 +501,12 @@ void note_arrivals(const Arrivals& arrivals) {
 }
 
 void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms) {
-  constexpr uint32_t kLongestJiffy = 10;  // no migration is over so soon
-  const uint32_t quiet_ms = std::max(settled_ms, 2 * kLongestJiffy) - kLongestJiffy;
+  constexpr uint32_t kLongestQuietMs = 1000;
   tcp_info info{};
-  if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv) >= quiet_ms &&
-      !is_within_vm(socket.descriptor))
+  if (!socket.holders.dials() || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info)) return;
+  const uint32_t quiet_ms = std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv);
+  if (quiet_ms >= kLongestQuietMs || (quiet_ms + kLongestJiffy >= std::max(settled_ms, 2 * kLongestJiffy) &&
+                                      !is_within_vm(socket.descriptor)))
     send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
@@ -520,6 +531,7 @@ void judge_offer(Socket& socket) {
 }
 
 void note_leaving(Socket& socket) {
+  end_passage(socket);
   seek_afresh(socket);
 }
 

@@ -6,7 +6,7 @@
 // the agent in vain doubles the traffic that the next one needs for that.
 //
 // A new connection seeks one ahead of its first calls, if the process has any channel. Any other does so
-// after calls that have moved bytes over TCP, which also shows that the network still carries it.
+// after calls that have moved bytes over TCP.
 #pragma once
 
 #include "guest/link/far_addresses.hpp"
@@ -57,8 +57,8 @@ void accept_refusal(const wire::Refuse& message);
 void void_offers();
 // Connections whose peers were on other hosts seek a slot again.
 void note_arrivals(const Arrivals& arrivals);
-// For a dialler that has just taken a slot. Packets of the last `settled_ms` show that the network carries
-// it.
+// For a dialler that has just taken a slot under NEARWIRE_EAGER, which spares it a write to TCP. Packets of
+// the last `settled_ms` show that the network carries it.
 void ask_for_probe_if_quiet(const Socket& socket, uint32_t settled_ms);
 // As the socket closes.
 void judge_offer(Socket& socket);

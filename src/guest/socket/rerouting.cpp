@@ -9,6 +9,7 @@
 #include "guest/link/mailbox.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/passage.hpp"
 #include "guest/socket/run.hpp"
 #include "protocol/wire/socket_map.hpp"
 
@@ -133,6 +134,7 @@ bool confirm_taken(Socket& socket) {
 
 bool confirm_sent(Socket& socket, bool may_sleep) {
   TcpCount& tcp = socket.out.tcp;
+  if (!heed_network(socket)) return false;
   if (tcp.is_confirmed) return true;
   if (std::exchange(socket.flow.rerouting.has_sent_nothing, false) && tcp.bytes == 0)
     return tcp.is_confirmed = begin_run(socket, socket.flow.rerouting.sent_origin);

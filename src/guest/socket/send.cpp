@@ -14,6 +14,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/pace.hpp"
+#include "guest/socket/passage.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/progress.hpp"
@@ -197,7 +198,7 @@ class Transmission {
     socket_.flow.burst_blocks = 0;
     widen_for_ring(socket_, transfer_.left());
     bool has_noted_pool = false;
-    while (transfer_.left() > 0 && !gives_way_) {
+    while (transfer_.left() > 0 && !gives_way_ && heed_network(socket_)) {
       Batch batch;
       if (!reserve(batch) && !std::exchange(has_noted_pool, true)) note_empty_pool(socket_, transfer_.left());
       if (batch.count == 0 && reader_makes_room()) continue;
@@ -256,6 +257,7 @@ class Transmission {
 
   void announce_tcp(size_t span) {
     span_ = span;
+    passage_ = present_passage(socket_);
     ++socket_.out.tcp.calls;
     socket_.tcp_under_way += span;
     open_outgoing(socket_);
@@ -280,6 +282,7 @@ class Transmission {
       tcp.add(result);
       transfer_.done += result;
       by_tcp_ += result;
+      socket_.passage = passage_;
       if (tcp.known) transfer_.note_last_bytes(socket_.flow.rerouting.last_sent, transfer_.done, result);
     }
     open_outgoing(socket_);
@@ -413,6 +416,7 @@ class Transmission {
   Transfer& transfer_;
   channel::Slot* slot_ = nullptr;  // as of the last look
   Call call_{};                    // the kernel call that has been announced
+  Passage passage_{};              // as that call began
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   size_t timed_from_ = 0;          // what had been sent when `deadline_` began

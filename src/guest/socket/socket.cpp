@@ -117,6 +117,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->options = {};
   socket->flow = {};
   socket->offering = {};
+  socket->passage = {};
   socket->holders.begin(cookie, start);
   open_record(socket->index()) = {};
   return socket;

@@ -134,6 +134,15 @@ enum class Fact : uint16_t {
   kKnowsOfCut = 32768,       // a read has failed, so the program knows that its stream is not whole
 };
 
+// What was known of the network as the socket's last write to TCP began (passage.hpp). Under the sending
+// turn.
+struct Passage {
+  static constexpr uint64_t kNone = UINT64_MAX;
+
+  uint64_t changed_at;  // Mailbox::network_changed_at
+  uint64_t changes;     // Channel::network_changes
+};
+
 // See process/identity.hpp. Changes under process_lock.
 struct SocketIdentity {
   uint64_t cookie = 0;          // SO_COOKIE, as last read
@@ -175,6 +184,7 @@ struct alignas(64) Socket : File {
   KernelOptions options;
   Flow flow;
   Offering offering;
+  Passage passage;
   Holders holders;
   SocketIdentity identity;
   sockaddr_in6 own_name;

@@ -12,6 +12,7 @@
 #include "guest/socket/guard.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/passage.hpp"
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/rerouting.hpp"
@@ -137,7 +138,9 @@ bool keep_up(Socket& socket, TurnLock& held) {
   is_wary ? make_upkeep_due(socket, now) : socket.kernel_news.note_upkeep(now);
   const bool is_abandoned = leave_if_abandoned();
   TurnLock& other = &held == &socket.in.turn ? socket.out.turn : socket.in.turn;
-  if (other.try_take()) {
+  const bool has_both = other.try_take();
+  if (has_both || &held == &socket.out.turn) heed_network(socket);
+  if (has_both) {
     follow_traffic(socket, rough_time_of(now));
     look_for_map_now_and_then(socket, rough_time_of(now));
     if (socket.flow.rerouting.upkeeps % kUpkeepsPerCheck == 0 && is_slot_hidden(socket))

@@ -228,6 +228,8 @@ struct Channel {
   Demand demand;
   Grants grants;
   Atomic<uint32_t> joins;  // diallers add to it, and the agent takes it for its totals
+  // Agent: it adds to this when the network may no longer carry a connection (guest/socket/passage.hpp).
+  Atomic<uint32_t> network_changes;
   Desk first_desks[2];
   Atomic<uint64_t> early_cells[kEarlyCells];
   End early_ends[kEarlySlots][2];

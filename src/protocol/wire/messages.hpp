@@ -195,6 +195,8 @@ struct Attach {
   uint64_t token;
   // For at least this long, the connection has been on the same network, and that has not changed.
   uint32_t settled_ms = 0;
+  uint32_t network_changes = 0;  // the channel's count just then
+  uint32_t unused = 0;
   // If the socket was in the file from which its VM was last restored, that restore's number. Otherwise 0.
   uint32_t restore = 0;
 };
@@ -237,9 +239,9 @@ struct Widen {
   uint32_t unused = 0;
 };
 
-// The sender has dialled the connection in this slot, and has not both sent and heard within
-// Attach::settled_ms. The network may have stopped carrying it since, or have a new firewall, which would
-// drop what the server sends until it has seen a packet from this end. So the agent sends one now.
+// The sender has dialled the connection in this slot, and NEARWIRE_EAGER lets it use its ring before it has
+// tried TCP. The network may have stopped carrying it, or have a new firewall, which would drop what the
+// server sends until it has seen a packet from this end. So the agent sends one now.
 struct Probe {
   Type type = Type::kProbe;
   uint16_t side;

@@ -16,7 +16,7 @@ struct nearwire_ticket {
   __u64 peers_cookie;  // 0 unless the other end is in this kernel
   __u64 peers_netns;   // SO_NETNS_COOKIE
   union {
-    __u64 dialled_at;  // a dialler's handshake, by CLOCK_MONOTONIC_COARSE
+    __u64 dialled_at;  // the dialler's handshake, by CLOCK_MONOTONIC_COARSE
     __u64 ended_ago;   // for TICKET_LOOK: nanoseconds since the peer's FIN or reset came, or 0
   };
   __u16 ports[2];  // this end's own and its peer's, as it sees them

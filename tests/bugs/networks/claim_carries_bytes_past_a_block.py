@@ -45,4 +45,4 @@ def main():
     return any([answer_passes(client, server, name) for name in ("used", "unused")])
 
 
-run(main)
+run(main, options=("--set", "probe_seconds=2"))  # An idle connection loses its slot only to a periodic probe.

@@ -6,8 +6,9 @@ over TCP, until the agent's next probe. On plain TCP the request would have come
 `control` leaves the table alone.
 """
 
-from rig.pair import CONTROL, End, run, warm
-from scenarios.walls import ANSWER, ask, dial, flush_table, wall_in_vm  # noqa: F401 (for the lines that are run)
+from rig.pair import CONTROL, End, run, warm_onto_rings
+from scenarios.walls import ANSWER, ask, before_agent_hears, dial, wall_in_vm
+from scenarios.walls import flush_table  # noqa: F401 (for the lines that are run)
 
 
 def main():
@@ -15,12 +16,13 @@ def main():
     wall_in_vm("vm0")
     dial(client, server, "vm1")
     for _ in range(2):  # A probe may come just in time for one.
-        CONTROL or client("flush_table()")
-        ask(client, server)
+        with before_agent_hears():
+            CONTROL or client("flush_table()")
+            ask(client, server)
         print("the answer was", came := client("answer(3)"))
         if came != ANSWER:
             return True
-        warm(client, server)
+        warm_onto_rings(client, server)
     return False
 
 

@@ -8,7 +8,8 @@ Each VM is a client of the other within one channel, so that neither side of it 
 """
 
 from rig.pair import CONTROL, End, run
-from scenarios.walls import ANSWER, ask, dial, flush_table, wall_in_vm  # noqa: F401 (for the lines that are run)
+from scenarios.walls import ANSWER, before_agent_hears, dial, send_request, start_answer, wall_in_vm
+from scenarios.walls import flush_table  # noqa: F401 (for the lines that are run)
 
 
 def main():
@@ -19,10 +20,13 @@ def main():
     pairs = ("vm0", "vm1"), ("vm1", "vm0")
     for client, server in pairs:
         dial(ends[client], ends[server], server)
-    for end in ends.values():
-        CONTROL or end("flush_table()")
+    with before_agent_hears():
+        for end in ends.values():
+            CONTROL or end("flush_table()")
+        for client, server in pairs:
+            send_request(ends[client], ends[server])
     for client, server in pairs:
-        ask(ends[client], ends[server])
+        start_answer(ends[client], ends[server])
     came = [end("answer(18)") for end in ends.values()]
     print("the answers were", came)
     return came != [ANSWER] * 2

@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: Where a change of the network touches over 4,096 connections on rings, a rule that names one client's port can take up to 38 s to block that connection, and not one.
-# Harm: delay
-# Rank: 60
-# Why: A probe takes about 20 us, so probing every connection after each change would fill cores.
-"""A VM has 9,000 connections on rings to one port of another, and a rule blocks the last by its own port. That one goes on
-for over a second.
+# Status: fixed
+"""A VM has 9,000 connections on rings to one port of another, and a rule blocks the last by its own port. That one must not
+go on for over a second.
 
 `control`: it has 100.
 """

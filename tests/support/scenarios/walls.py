@@ -1,10 +1,13 @@
 """An ordinary stateful firewall, which lets clients reach port 7000, and a request whose answer no ring holds."""
 
+import contextlib
 import os
+import signal
 import socket
 import struct
 import subprocess
 
+from rig.lab import status
 from rig.pair import need_ring_bytes, nw, warm
 
 ANSWER = 1_500_000
@@ -14,6 +17,19 @@ RULES = "ct state established accept; tcp dport != 7000 drop;"
 def flush_table():
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 12) as netfilter:
         netfilter.send(struct.pack("IHHII4x", 20, 0x102, 1, 0, 0))
+
+
+@contextlib.contextmanager
+def before_agent_hears():
+    """A request goes by ring after a change only until its agent has heard of that."""
+    agent = [status()["pid"], status()["worker_pid"]]
+    try:
+        for process in agent:
+            os.kill(process, signal.SIGSTOP)
+        yield
+    finally:
+        for process in reversed(agent):
+            os.kill(process, signal.SIGCONT)
 
 
 def table_for(hook):
@@ -37,10 +53,18 @@ def dial(client, server, vm):
     warm(client, server)
 
 
-def ask(client, server, by_ring=True):
-    """The client's `answer` then waits for the answer's size."""
+def send_request(client, server, by_ring=True):
     server("c = accepted\n0"), client("dialled.send(b'?')")
     if by_ring:
         need_ring_bytes(server)
+
+
+def start_answer(client, server):
+    """The client's `answer` then waits for the answer's size."""
     server(f"background(lambda: accepted.recv(1) and accepted.sendall(bytes({ANSWER})))\n0")
     client(f"answer = background(lambda: dialled.recv({ANSWER}, socket.MSG_WAITALL))\n0")
+
+
+def ask(client, server, by_ring=True):
+    send_request(client, server, by_ring)
+    start_answer(client, server)
