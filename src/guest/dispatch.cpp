@@ -224,7 +224,7 @@ long submit_io(const Call& call) {
 }
 
 long end_process(const Call& /*call*/) {
-  before_exit();
+  before_exit(Exit::kForGood);
   return kPass;
 }
 

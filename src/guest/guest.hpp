@@ -46,8 +46,11 @@ bool passes_after_fork(const Call& call);
 // Before the process, or a child that it is about to make, is cut off from its VM's network.
 void before_losing_agent();
 
-// Before the process ends or executes a program.
-void before_exit();
+// Before the process ends, or executes a program with slots held off.
+enum class Exit { kForGood, kByExec };
+void before_exit(Exit exit);
+// With process_lock. Undoes that, and allows slots again.
+void after_failed_exec();
 // Before its main thread ends, which the others may outlive.
 void before_main_thread_exits();
 

@@ -19,6 +19,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/recalled.hpp"
 #include "guest/socket/refill.hpp"
+#include "guest/socket/unread_close.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
@@ -110,6 +111,21 @@ bool close_short_paths() {
   return is_tidy;
 }
 
+// The program may have closed it, and a call in another thread keep it open.
+bool has_rings(const Socket& socket) {
+  return socket.kind == File::Kind::kSocket && socket.descriptor >= 0 && !is_kernels_alone(socket);
+}
+
+// With process_lock, which it lets go of while it waits.
+void end_runs_before_exit(Socket& socket, Afterwards afterwards) {
+  socket.users.fetch_add(1);
+  process_lock.unlock();
+  end_run_beside_writers(socket, afterwards);
+  if (socket.holders.has_relatives() && has_unread_in_ring(socket)) await_recall_briefly(socket);
+  release(socket);
+  process_lock.lock();
+}
+
 }  // namespace
 
 void before_child(Child child) {
@@ -186,26 +202,31 @@ bool passes_after_fork(const Call& call) {
   return false;
 }
 
-void before_exit() {
+// Other threads go on meanwhile, and a new run would make the end a reset.
+void before_exit(Exit exit) {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
-  {
-    const Locked locked(process_lock);
+  const Locked locked(process_lock);
+  if (exit == Exit::kForGood) hold_off_slots();
+  for (Socket& socket : sockets) {
+    if (!has_rings(socket)) continue;
+    end_rings(socket);
+    if (socket.holders.may_be_shared()) refill_between_calls(socket);
     // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).
-    for (Socket& socket : sockets) {
-      if (!is_connection(socket)) continue;
-      if (is_kernels_alone(socket)) {
-        reset_if_bytes_are_coming(socket);
-        continue;
-      }
-      end_rings(socket);
-      reset_if_bytes_are_coming(socket);
-      if (socket.holders.may_be_shared()) refill_between_calls(socket);
-      if (!has_unread_in_ring(socket)) stamp_end(socket);
-    }
+    if (!has_unread_in_ring(socket)) stamp_end(socket);
+    if (has_unread_in_ring(socket) && socket.holders.has_relatives()) ask_for_recall(socket);
   }
-  for_each_open_socket([](Socket& socket) {
-    if (socket.out.has_run) end_run_beside_writers(socket, Afterwards::kCloses);
-  });
+  for (Socket& socket : sockets) {
+    if (has_rings(socket))
+      end_runs_before_exit(socket, exit == Exit::kForGood ? Afterwards::kCloses : Afterwards::kMayClose);
+    if (has_rings(socket)) reset_if_unread(socket);
+  }
+}
+
+void after_failed_exec() {
+  for (Socket& socket : sockets) {
+    if (has_rings(socket)) take_back_reset(socket);
+  }
+  allow_slots();
 }
 
 }  // namespace nearwire::guest

@@ -225,11 +225,11 @@ long attempt_exec(const Call& call, Progress& progress) {
   Departure departure(call, progress.patience);
   long result = departure.prepare();
   if (result == 0) {
-    before_exit();
+    before_exit(Exit::kByExec);
     result = execute_with_programs_signals(call, progress.signals);
   }
   const Locked locked(process_lock);
-  if (is_own_process) allow_slots();
+  if (is_own_process) after_failed_exec();
   return result;
 }
 

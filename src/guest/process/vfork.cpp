@@ -12,9 +12,11 @@
 #include "guest/process/passing.hpp"
 #include "guest/process/pinning.hpp"
 #include "guest/process/unseen_close.hpp"
+#include "guest/socket/arrival.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/resetting.hpp"
+#include "guest/socket/unread_close.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
@@ -141,14 +143,6 @@ void before_copy(const Call& call) {
   for_each_connection_of_child([&](Socket& socket) { give_to_kernel(socket, patience); });
 }
 
-bool has_vfork_child() {
-  if (!are_slots_held_off()) return false;
-  for (const Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
-    if (thread->is_taken && thread->in_vfork) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 RaisedLimit::RaisedLimit() {
@@ -251,17 +245,23 @@ long dispatch_in_vfork_child(const Call& call) {
 void recall_before_close(int descriptor) {
   await_end_of_loans(descriptor);
   Socket* socket = socket_at(descriptor);
-  if (socket == nullptr || socket->descriptor_count != 1 || !socket->holders.may_be_shared()) return;
+  if (socket == nullptr || socket->descriptor_count != 1 || !may_have_heir(*socket)) return;
   // Such a child will find no record of the socket, and so will set no mark.
-  const bool may_have_heir = has_vfork_child();
-  if (may_have_heir && socket->holders.has_relatives()) socket->holders.disown(descriptor);
-  if (!has_unread_in_ring(*socket) &&
-      !(may_have_heir && (socket->holders.is_idle() || socket->error.load() != 0)))
-    return;
+  const bool is_spawning = has_vfork_child();
+  if (is_spawning && socket->holders.has_relatives()) socket->holders.disown(descriptor);
+  const bool leaves_bytes = has_unread_in_ring(*socket) ||
+                            (is_spawning && (socket->holders.is_idle() || socket->error.load() != 0));
+  const bool has_written = socket->slot.load() != nullptr && has_unread(socket->out.ring.ring());
+  if (!leaves_bytes && !has_written) return;
+  stamp_end(*socket);
+  end_rings(*socket);
+  if (!leaves_bytes && !socket->out.has_run) return;
   process_lock.unlock();
-  if (const SocketInUse closing(descriptor); closing.get() != nullptr) {
+  if (const SocketInUse used(descriptor); Socket* closing = used.get()) {
+    // This may wait for room, which other threads must not.
+    if (closing->out.has_run) end_run_beside_writers(*closing, Afterwards::kCloses);
     Patience patience;
-    hand_over(*closing.get(), patience);
+    if (leaves_bytes && (is_spawning || await_recall_briefly(*closing))) hand_over(*closing, patience);
   }
   process_lock.lock();
   await_end_of_loans(descriptor);

@@ -61,7 +61,7 @@ bool lend_if_set(int descriptor);
 long dispatch_in_vfork_child(const Call& call);
 
 // Before the program closes or replaces a descriptor. If it is a socket's last, another holder may read the
-// unread bytes, or else the kernel must reset the connection for them. It begins and ends as
+// unread bytes, or write behind the ring's. It begins and ends as
 // `await_end_of_loans` does.
 void recall_before_close(int descriptor);
 

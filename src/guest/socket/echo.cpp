@@ -47,15 +47,6 @@ void judge_recall(Socket& socket, const channel::Ring& incoming) {
   socket.flow.echo.replace(before, count | (missing == 0 && *channel::single_threaded != 0 ? kMayEcho : 0));
 }
 
-bool are_recalled_bytes_coming(Socket& socket) {
-  note_any_recall(socket);
-  const uint64_t echo = socket.flow.echo.load();
-  tcp_info info{};
-  return (echo & kWasMissing) != 0 && has_same_count(socket) &&
-         get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-         info.tcpi_bytes_received < echo >> kVerdictBits;
-}
-
 void expect_true_edge(Socket& socket) {
   note_any_recall(socket);
   if (may_echo(socket)) socket.flow.echo.fetch_and(~kMayEcho);

@@ -19,9 +19,6 @@ inline void note_any_recall(Socket& socket) {
     judge_recall(socket, socket.incoming(*slot));
 }
 
-// Whether the kernel has yet to get all the bytes of the last recall.
-bool are_recalled_bytes_coming(Socket& socket);
-
 inline bool may_echo(const Socket& socket) {
   return (socket.flow.echo.load() & 1) != 0;
 }

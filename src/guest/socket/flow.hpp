@@ -75,6 +75,10 @@ struct Flow {
   int64_t credit;                  // how long it may wait for its reader. See pace.hpp
   uint64_t credited_bytes;         // all that had been written to rings when that was last raised
 
+  // See unread_close.hpp. They change under process_lock.
+  bool resets_for_unread;
+  Atomic<bool> owes_shutdown;  // for reading
+
   // Under both.
   int64_t keepalive_at;  // when the kernel's keepalive timer is next to be put back
 };

@@ -1,7 +1,9 @@
 #include "guest/socket/leaving.hpp"
 
+#include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include "guest/link/dialing.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/echo.hpp"
@@ -11,10 +13,11 @@
 #include "guest/socket/refill.hpp"
 #include "guest/socket/rerouting.hpp"
 #include "guest/socket/resetting.hpp"
+#include "guest/socket/room.hpp"
 #include "guest/socket/slot_marks.hpp"
 #include "guest/socket/tcp_state.hpp"
+#include "guest/socket/unread_close.hpp"
 #include "guest/sys/marks.hpp"
-#include "protocol/wire/recall.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -87,6 +90,7 @@ void leave_slot(Socket& socket) {
 
 void go_on_without_slot(Socket& socket) {
   socket.kernel_news.leave_ear(socket.descriptor);
+  catch_up_on_arrival(socket);
   advance(socket, Event::kEmptied);
   post_news(socket, SocketNews::kLeftSlot);
 }
@@ -131,7 +135,33 @@ void wind_down(Socket& socket) {
   socket.is_wound_down = true;
 }
 
+// For a close whose recall has no room. The reader takes the rest in place behind the run's reset, as it does
+// a killed writer's. An heir could not write behind such bytes, and its reset must not stand for a FIN.
+bool leave_rest_in_ring(Socket& socket) {
+  channel::End& own = own_end(socket);
+  const channel::RunWord found{own.run_word.load()};
+  if (may_have_heir(socket) || peers_end(socket).has_left() ||
+      socket.mapping->may_be_parted(socket.slot_index) || found.run() != Run::kPartlyRecalled ||
+      !own.run_word.replace(found.word, found.then(Run::kStranded)))
+    return false;
+  own.always_resets.replace(0, channel::End::kResetIsFin);
+  return true;
+}
+
+// Whether the kernel has bytes whose delivery will make room. Only a forged ring has more than it could take.
+bool will_have_room(const Socket& socket) {
+  const uint32_t queued = queued_bytes(socket.descriptor, SIOCOUTQ);
+  return queued != 0 && queued <= kRingBytes && socket.out.ring.unread() <= kRingBytes;
+}
+
+// A write that has lost a race with the agent's recall has set the run's linger, and will put it back.
+bool has_runs_linger(const Socket& socket) {
+  const linger& programs = socket.options.on_close;
+  return (programs.l_onoff == 0 || programs.l_linger != 0) && resets_on_close(socket.descriptor);
+}
+
 void drain(Socket& socket) {
+  catch_up_on_arrival(socket);
   if (const uint32_t events = socket.holders.has_relatives() ? poll_now(socket.descriptor, 0) : 0)
     events_after_death(socket, events);
   learn_of_reset_by_fin(socket);
@@ -208,9 +238,22 @@ void settle_at_end(Socket& socket) {
 // The agent's descriptor keeps the socket open, and resets it if that agent dies.
 void insist_on_end_of_run(Socket& socket, Afterwards afterwards) {
   constexpr int64_t kUsualRecall = 100 * kMillisecond;
-  for (Patience patience(Patience::kForOwnRun); end_run(socket) != Recall::kDone;) {
-    if (patience.spent() > kUsualRecall && is_agent_recalling(socket)) {
-      if (afterwards == Afterwards::kCloses) return;
+  const bool closes = afterwards == Afterwards::kCloses || afterwards == Afterwards::kMayClose;
+  for (Patience patience(Patience::kForOwnRun);;) {
+    const uint32_t sent = socket.out.tcp.bytes;
+    const Recall outcome = end_run(socket);
+    if (outcome == Recall::kDone) return;
+    if (outcome == Recall::kNoRoom) {
+      if (afterwards == Afterwards::kCloses && leave_rest_in_ring(socket)) return;
+      if (afterwards == Afterwards::kMayRestart && signal_is_held()) return;
+      // It can give the socket a larger buffer.
+      if (const wire::RecallSocket request{.cookie = own_end(socket).cookie}; patience.spent() == 0)
+        tell_agent_without_session(&request, sizeof request);
+      // On TCP the write would have waited. An event loop must not stand still for one client.
+      const bool may_wait = !(closes && socket.in.nonblocking) && will_have_room(socket);
+      if (patience.spent() > kUsualRecall && (may_wait || socket.out.tcp.bytes != sent)) patience.renew();
+    } else if (patience.spent() > kUsualRecall && is_agent_recalling(socket)) {
+      if (closes) return;
       patience.renew();
     }
     if (!patience.nap()) return abandon_run(socket);
@@ -222,7 +265,8 @@ void end_run_beside_writers(Socket& socket, Afterwards afterwards) {
   for (Patience patience(Patience::kForOwnRun); !socket.out.turn.try_for(kMillisecond);) {
     if (!patience.nap()) return;
     const Locked locked(process_lock);
-    if (socket.slot.load() == nullptr || own_end(socket).run() == Run::kNone) return;
+    if (socket.slot.load() == nullptr || (own_end(socket).run() == Run::kNone && !has_runs_linger(socket)))
+      return;
     if (patience.is_time_to_ask()) tell_agent(wire::RecallSocket{.cookie = own_end(socket).cookie});
   }
   if (socket.slot.load() != nullptr) insist_on_end_of_run(socket, afterwards);
@@ -289,6 +333,7 @@ void forget_connection(Socket& socket) {
   socket.facts.store(0);
   socket.error.store(0);
   socket.flow.echo.store(0);
+  socket.flow.owes_shutdown.store(false);
   socket.offering = {};
   advance(socket, Event::kEmptied);
   advance(socket, Event::kDisconnect);
@@ -296,11 +341,6 @@ void forget_connection(Socket& socket) {
 
 bool is_in_short_call(Socket& socket) {
   return socket.slot.load() != nullptr && !TurnsIfFree(socket);
-}
-
-void reset_if_bytes_are_coming(Socket& socket) {
-  if (!socket.holders.may_be_shared() && are_recalled_bytes_coming(socket))
-    set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
 }
 
 // Unread bytes stay in the ring, so a copy of the socket that nobody knows of has them recalled.
@@ -318,13 +358,11 @@ void close_socket(Socket& socket) {
       if (const uint32_t events = poll_now(socket.descriptor, 0)) events_after_death(socket, events);
       refill(socket);
       fail_if_bytes_are_stranded(socket);
-    } else if (has_unread_in_ring(socket)) {
-      set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, wire::kResetOnClose);
     }
+    reset_if_unread(socket);
     tell_both_sides(socket);
     leave_slot(socket);
   }
-  reset_if_bytes_are_coming(socket);
   // Only the file's last close would do this, and CRIU refuses a registration whose descriptor has gone.
   if (socket.holders.may_be_shared()) socket.kernel_news.leave_ear(socket.descriptor);
   judge_offer(socket);

@@ -67,14 +67,18 @@ void forget_connection(Socket& socket);
 // Once the last descriptor has left the table. True if a short call still has a turn, and then the socket
 // will be posted as unsettled when that is over.
 bool is_in_short_call(Socket& socket);
-// Before a close or an exit. TCP would have had those bytes unread, and so have sent a reset.
-void reset_if_bytes_are_coming(Socket& socket);
 // When no call is under way, and before the kernel's socket is closed.
 void close_socket(Socket& socket);
 
-enum class Afterwards { kGoesOn, kCloses };
-// With the sending turn. Waits until the run is over, and resets the connection if that takes seconds. An
-// agent that is held up in its recall costs only time, and a socket that closes leaves the rest to it.
+enum class Afterwards {
+  kGoesOn,
+  kMayRestart,  // the same, in a call that a signal's handler may interrupt
+  kMayClose,    // by an exec, which may fail
+  kCloses,
+};
+// With the sending turn. Waits until the run is over, for as long as the kernel or the agent is at work on
+// it, and otherwise resets the connection after some seconds. A socket that closes leaves the rest to an
+// agent that is held up in its recall, or to the reader if the kernel has no room.
 void insist_on_end_of_run(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);
 // The same after a seal, with no lock or turn, though another thread may be stalled in its write.
 void end_run_beside_writers(Socket& socket, Afterwards afterwards = Afterwards::kGoesOn);

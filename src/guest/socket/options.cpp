@@ -20,6 +20,7 @@
 #include "guest/socket/room.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/socket/unread_close.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/own_options.hpp"
@@ -117,9 +118,15 @@ bool must_end_run(const Call& call) {
          is_option(call, SOL_SOCKET, SO_SNDBUFFORCE);
 }
 
+// With the sending turn.
+bool ends_run_before_signal(Socket& socket) {
+  insist_on_end_of_run(socket, Afterwards::kMayRestart);
+  return !socket.out.has_run;
+}
+
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
-  if (must_end_run(call)) insist_on_end_of_run(socket);
+  if (must_end_run(call) && !ends_run_before_signal(socket)) return kRestart;
   const long result = make(call);
   socket.flow.keepalive_at = 0;
   if (result == 0) note_past_timeout(socket, call);
@@ -271,7 +278,6 @@ long get_peer_name(Socket& socket, const Call& call) {
   return socket.has(Fact::kShutForWriting) ? result : get_closed_peers_name(call);  // by a late write
 }
 
-// Bytes that arrive after a shutdown of both directions would reset the connection.
 long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.is(State::kListening) || how < SHUT_RD || how > SHUT_RDWR) return kPass;
@@ -281,15 +287,13 @@ long shut_down(Socket& socket, const Call& call) {
     stamp_end(socket);
     bar_from_rings(socket, socket.barrier != Reason::kNone ? socket.barrier : Reason::kClosing);
   }
-  if (how != SHUT_WR) give_to_kernel(socket);
-  {
-    const InTurn turn(socket, socket.out.turn);
-    insist_on_end_of_run(socket);
-  }
+  if (how != SHUT_WR && socket.slot.load() != nullptr) await_recall_briefly(socket);
+  if (const InTurn turn(socket, socket.out.turn); !ends_run_before_signal(socket)) return kRestart;
+  const bool is_put_off = how != SHUT_WR && put_off_shutdown(socket);
   const bool has_only_fin = socket.has(Fact::kPeerHasClosed) && !socket.has(Fact::kShutForWriting);
   if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
   expect_true_edge(socket);
-  const long result = make(call);
+  const long result = !is_put_off ? make(call) : how == SHUT_RD ? 0 : sys(SYS_shutdown, call.arg[0], SHUT_WR);
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);
   return has_only_fin ? 0 : result;

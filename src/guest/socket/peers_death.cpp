@@ -95,9 +95,10 @@ bool has_peer_closed(Socket& socket) {
       socket.error.load() != 0)
     return false;
   const channel::End& peers = peers_end(socket);
-  if (peers.run() == Run::kNone || peers.has_left() || !has_peer_read_everything(socket, *slot) ||
-      has_unanswered_probe(socket.descriptor) || has_had_others_bytes(socket) ||
-      !socket.mapping->has_peer_been_killed(socket.slot_index) || may_have_chosen_reset(socket))
+  if (peers.run() == Run::kNone || !has_peer_read_everything(socket, *slot)) return false;
+  if (peers.always_resets.load() != channel::End::kResetIsFin &&
+      (peers.has_left() || has_unanswered_probe(socket.descriptor) || has_had_others_bytes(socket) ||
+       !socket.mapping->has_peer_been_killed(socket.slot_index) || may_have_chosen_reset(socket)))
     return false;
   socket.note(Fact::kPeerHasClosed);
   if (has_unread(socket.outgoing(*slot))) note_write_to_closed_peer(socket);

@@ -41,6 +41,8 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     events |= kWritable;
   }
   if (is_buffered) events |= kReadable;
+  if (socket.flow.owes_shutdown.load())
+    events |= POLLRDHUP | (socket.has(Fact::kShutForWriting) ? POLLHUP : 0);
   if (held_error(socket) != 0) events |= POLLERR;
   return events & (wanted | kAlwaysReported);
 }

@@ -251,7 +251,7 @@ class Transmission {
     if (for_agent_.nap()) return true;
     for_agent_.renew();
     const InTurn turn(socket_, socket_.out.turn);
-    if (end_run(socket_) != Recall::kDone && !is_agent_recalling(socket_)) abandon_run(socket_);
+    if (end_run(socket_) == Recall::kBusy && !is_agent_recalling(socket_)) abandon_run(socket_);
     return true;
   }
 

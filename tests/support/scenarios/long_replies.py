@@ -3,7 +3,7 @@
 import struct
 import time
 
-from rig.pair import connect, warm_onto_rings
+from rig.pair import warm_onto_rings
 from rig.verdict import NotSetUp
 
 
@@ -25,9 +25,3 @@ def grow_rings(reader, writer, size):
             return
         time.sleep(0.05)
     raise NotSetUp("no reply lay whole in the ring")
-
-
-def connect_beside(reader, writer, vm="vm1"):
-    """Gives them a new `c`. The old one stays open, and with it the memory that its replies have grown."""
-    reader("earlier = c\n0"), writer("earlier = c\n0")
-    connect(reader, writer, vm)
