@@ -15,7 +15,9 @@ def search(folder, *defines, name="holders.pml"):
     return subprocess.run(["./pan", "-m100000", *options], cwd=folder, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("size", [[], ["PROCESSES=3", "SLOTS=1"]], ids=["two", "three"])
+@pytest.mark.parametrize(
+    "size", [[], ["PROCESSES=3", "SLOTS=1"], ["INCOMING", "SLOTS=1"]], ids=["two", "three", "incoming"]
+)
 def test_no_state_breaks_a_promise(tmp_path, size):
     output = search(tmp_path, *size)
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
@@ -42,10 +44,17 @@ def test_a_parent_keeps_its_rings_beside_an_idle_child(tmp_path):
         "TAKE_OVER_FROM_THE_LIVING",
         "HAND_ON_UNMARKED",
         "HANDED_ON_FIRST",
+        "CLOSE_UNMARKS_A_RUN",
+        "SLOT_BESIDE_RECALL",
     ],
 )
 def test_a_planted_bug_is_found(tmp_path, bug):
     assert "pan:1: assertion violated" in search(tmp_path, f"BUG_{bug}")
+
+
+@pytest.mark.parametrize("bug", ["DEPARTURE_UNMARKS_BYTES", "FORK_LEAVES_BYTES_UNMARKED"])
+def test_bytes_with_no_mark_are_found(tmp_path, bug):
+    assert "pan:1: assertion violated (bytes_mark" in search(tmp_path, "INCOMING", "SLOTS=1", f"BUG_{bug}")
 
 
 def test_the_kernels_count_leaves_no_stranger(tmp_path):

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "agent/local/rousing.hpp"
 #include "base/passing.hpp"
 
 namespace nearwire::agent {
@@ -11,6 +12,8 @@ constexpr std::chrono::milliseconds kPauseWhenFull{10};
 // So many callers at a time are heard even if their VM has no descriptors to spare. A recall is for a
 // connection that exists, and its bytes would otherwise wait.
 constexpr long kReservedCallers = 8;
+// That wait for a VM's errands. A guest asks again.
+constexpr long kMostRousings = 64;
 constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
 
 ucred credentials_of_peer(int socket) {
@@ -101,7 +104,13 @@ void Door::hear(Callers::iterator caller) {
 
 void Door::serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors) {
   if (const auto* recall = std::get_if<wire::Recall>(&request)) handlers_.recall({site_.id, *recall});
-  if (const auto* recall = std::get_if<wire::RecallSocket>(&request)) handlers_.recall({site_.id, *recall});
+  if (const auto* recall = std::get_if<wire::RecallSocket>(&request)) {
+    handlers_.recall({site_.id, *recall});
+    if (recall->descriptor >= 0 && rousings_.use_count() <= kMostRousings) {
+      site_.errands.add([count = rousings_, asker = credentials_of_peer(socket.get()).pid,
+                         descriptor = recall->descriptor] { rouse_relative(asker, descriptor); });
+    }
+  }
   if (const auto* hello = std::get_if<wire::Hello>(&request)) greet(*hello, socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });

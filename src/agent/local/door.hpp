@@ -50,7 +50,8 @@ class Door : public std::enable_shared_from_this<Door> {
   asio::posix::stream_descriptor listener_;
   asio::steady_timer pause_;
   Callers callers_;
-  std::shared_ptr<void> reserve_ = std::make_shared<char>();  // only its copies count
+  std::shared_ptr<void> reserve_ = std::make_shared<char>();   // only its copies count
+  std::shared_ptr<void> rousings_ = std::make_shared<char>();  // likewise
 };
 
 }  // namespace nearwire::agent

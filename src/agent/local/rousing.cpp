@@ -1,11 +1,15 @@
 #include "agent/local/rousing.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <list>
 #include <thread>
@@ -14,6 +18,7 @@
 #include "agent/local/sleeping_call.hpp"
 #include "agent/processes/process.hpp"
 #include "protocol/wire/mailbox.hpp"
+#include "protocol/wire/marks.hpp"
 #include "protocol/wire/messages.hpp"
 #include "protocol/wire/rousing.hpp"
 
@@ -153,6 +158,27 @@ std::vector<pid_t> detach_processes(const std::set<pid_t>& processes, Rousing wh
     }
   }).join();
   return still_tied;
+}
+
+void rouse_relative(pid_t asker, int descriptor) {
+  const base::Descriptor socket = Lender(asker).borrow(descriptor);
+  uint8_t state = 0;  // the first field of tcp_info
+  socklen_t size = sizeof state;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0 || state != TCP_CLOSE) return;
+  const auto find_holder = [&socket] {
+    struct flock mark {
+      F_WRLCK, SEEK_SET, wire::kSettledHolderMark.start, wire::kSettledHolderMark.length, 0
+    };
+    return fcntl(socket.get(), F_GETLK, &mark) == 0 && mark.l_type != F_UNLCK ? mark.l_pid : 0;
+  };
+  const Process holder(std::max(find_holder(), 0));
+  // The second look shows that the id was still that holder's.
+  if (holder.pid() != find_holder() || (ThreadStatus(holder).mask("SigCgt") & kSignalBit) == 0 ||
+      std::ranges::count(holder.memfds(), wire::kMailboxName, &Process::Memfd::name) == 0)
+    return;
+  siginfo_t info = wire::rousing(wire::kFromRelative, wire::kAlways, 0);
+  info.si_signo = wire::kRousingSignal;
+  syscall(SYS_pidfd_send_signal, holder.pidfd().get(), wire::kRousingSignal, &info, 0);
 }
 
 }  // namespace nearwire::agent

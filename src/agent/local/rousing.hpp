@@ -20,4 +20,8 @@ enum class Rousing {
 std::vector<pid_t> detach_processes(const std::set<pid_t>& processes, Rousing whom,
                                     std::chrono::milliseconds patience);
 
+// For a forked child that may not signal its parent. `asker` has the socket at `descriptor`. It does nothing
+// unless the connection has failed, and the relative whose mark is on the socket has a guest.
+void rouse_relative(pid_t asker, int descriptor);
+
 }  // namespace nearwire::agent

@@ -72,15 +72,15 @@ bool tell_agent_without_session(const void* message, size_t size) {
 }
 
 // The agent hangs up once it has read the message.
-bool is_agent_slow_to_read(const void* message, size_t size) {
-  constexpr int kMilliseconds = 200;
+Hearing ask_agent(const void* message, size_t size, int milliseconds) {
   const long agent = dial(wire::kAgentAddress, SOCK_NONBLOCK);
-  if (agent < 0) return agent == -EAGAIN;
+  if (agent == -EAGAIN) return Hearing::kUnread;
+  if (agent < 0) return agent == -ECONNREFUSED ? Hearing::kNobody : Hearing::kOutOfReach;
   sys(SYS_sendto, agent, message, size, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   pollfd end{static_cast<int>(agent), 0, 0};
-  const long result = sys(SYS_poll, &end, 1, kMilliseconds);
+  const long result = sys(SYS_poll, &end, 1, milliseconds);
   sys(SYS_close, agent);
-  return result <= 0;
+  return result == 0 || result == -EINTR ? Hearing::kUnread : Hearing::kRead;
 }
 
 Identity identify(int socket) {

@@ -17,8 +17,14 @@ enum class Identity { kAgent, kImpostor, kNotYetKnown };
 long dial_for_session(int flags);
 // For a message that anybody may read, and that has no answer. False if nobody listens.
 bool tell_agent_without_session(const void* message, size_t size);
-// The same, but true if somebody listens and has not read the message after a moment, as when it is frozen.
-bool is_agent_slow_to_read(const void* message, size_t size);
+enum class Hearing {
+  kRead,
+  kUnread,      // somebody listens, and may be frozen
+  kNobody,      // has the agent's address
+  kOutOfReach,  // this process may not dial, or has no descriptor to spare
+};
+// The same, but it waits so long for the message to be read.
+Hearing ask_agent(const void* message, size_t size, int milliseconds);
 // Never waits.
 Identity identify(int socket);
 bool is_roots(int socket);

@@ -17,10 +17,9 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/recalled.hpp"
 #include "guest/socket/refill.hpp"
+#include "guest/socket/slot_marks.hpp"
 #include "guest/socket/unread_close.hpp"
-#include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -39,7 +38,7 @@ bool mark_for_child() {
     if (!is_connection(socket)) continue;
     const bool is_marked = socket.holders.before_fork(socket.descriptor);
     announce_heirs(socket);
-    if (has_lost_recalled_bytes(socket)) set_lasting_mark(socket.descriptor, wire::kRingBytesMark);
+    mark_for_relatives(socket);
     if (is_marked || is_kernels_alone(socket)) continue;
     owe_hand_over(socket);
     has_marked_all = false;

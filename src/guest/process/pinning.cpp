@@ -24,6 +24,7 @@ void bar_for_kernel(Socket& socket, wire::Reason reason) {
 }
 
 void pin_to_kernel(Socket& socket, wire::Reason reason) {
+  join_or_reset(socket);
   {
     const Locked locked(process_lock);
     bar_for_kernel(socket, reason);
@@ -41,6 +42,7 @@ void pass_barrier_on(const Socket& socket) {
 }
 
 void hand_over_for_good(Socket& socket, Patience& patience) {
+  join_or_reset(socket);
   {
     const Locked locked(process_lock);
     pass_barrier_on(socket);

@@ -2,9 +2,9 @@
 
 #include <sys/ioctl.h>
 
-#include "guest/link/dialing.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/arrival.hpp"
+#include "guest/socket/asking.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
 #include "guest/socket/refill.hpp"
@@ -23,54 +23,111 @@ namespace {
 // The signal may end a sleep of the holder's with EINTR, so the agent has this long to do without it.
 constexpr int64_t kAgentsStart = 50 * kMillisecond;
 
-// The agent ends a killed holder's run once it has found the socket in another process.
+// The agent serves a killed holder's socket once it has found it in another process.
 constexpr int64_t kAgentsSearch = 500 * kMillisecond;
 
-void rouse_holder(int process) {
-  siginfo_t info = wire::rousing(wire::kFromRelative, wire::kAlways, 0);
-  if (process > 0) sys(SYS_rt_sigqueueinfo, process, wire::kRousingSignal, &info);
+// How long an open run waits for an agent to come back. A living holder may yet end the run itself.
+constexpr int64_t kAwayBesideHolder = 60 * kSecond;
+constexpr int64_t kAwayAfterKill = 10 * kSecond;
+
+// When this process last waited as long in vain. Its other sockets then wait no more than they must.
+Atomic<int64_t> gave_up_at;
+
+int64_t unless_given_up(int64_t away) {
+  const int64_t then = gave_up_at.load();
+  return then != 0 && rough_now() - then < 2 * kHeirsLeastWait ? kHeirsLeastWait : away;
 }
 
-// See Holders::close_duplicate. Its own mark is back before the other goes.
-bool is_holder_between_marks(int descriptor) {
-  return find_mark(descriptor, {wire::kHandedOnMark.start + 2, wire::kMarkValues - 2}) ||
-         find_mark(descriptor, wire::kSettledHolderMark);
-}
-
-bool has_others_run(int descriptor) {
-  return find_mark(descriptor, wire::kWritingRingMark) && resets_on_close(descriptor);
-}
-
-// Only time in which an agent could have acted counts. One that has been killed has a successor by then.
-void await_agents_search(int descriptor, const wire::RecallSocket& request) {
-  constexpr int kChances = 8;
-  const auto is_due = [=] {
-    return has_others_run(descriptor) && tcp_state(descriptor) != TcpState::kClosed;
-  };
-  for (int chances = 0; chances < kChances && is_due();) {
-    if (!is_agent_slow_to_read(&request, sizeof request) && !find_mark(descriptor, wire::kRecallMark))
-      ++chances;
-    for (Patience patience(kHeirsLeastWait / kChances); is_due() && patience.nap();) {
-    }
+// What the socket's marks say of the holder that has or had its slot.
+class Predecessor {
+ public:
+  explicit Predecessor(const Socket& socket) : descriptor_(socket.descriptor) {
+    // First, since a refill sets the kRingsMark.
+    const bool has_failed = has(wire::kRingBytesMark) && tcp_state(descriptor_) == TcpState::kClosed;
+    has_slot = has(wire::kRingsMark);
+    if (!has_slot && !has_failed) return;
+    is_in_agents_hands = has(wire::kRecallMark);
+    holder = find_mark(descriptor_, wire::kSettledHolderMark);
+    // No FIN passes a ring's bytes. But a restore puts one in a reset's place, and bytes may hide that there
+    // is none.
+    may_refill = has_failed && (!fin_hides_errors(descriptor_) ||
+                                (holder && (has_slot || queued_bytes(descriptor_, FIONREAD) > 0)));
+    has_gone = !holder && socket.holders.has_relatives() && !is_in_agents_hands && !is_between_marks();
+    has_run = has_gone ? has_left_run_open() : has(wire::kWritingRingMark);
+    is_handed_on = has(wire::kHandedOnMark);
   }
+
+  // A holder that has closed the socket may have left its run to the agent, and so its mark too.
+  [[nodiscard]] bool has_left_run_open() const {
+    return has(wire::kWritingRingMark) && resets_on_close(descriptor_);
+  }
+
+  // False if the kernel refuses, as between two users. Once the socket is handed on, a holder with no run may
+  // have become another program, which could not bear the signal.
+  [[nodiscard]] bool rouse() const {
+    siginfo_t info = wire::rousing(wire::kFromRelative, wire::kAlways, 0);
+    return holder && holder->process > 0 && (has_run || !is_handed_on) &&
+           sys(SYS_rt_sigqueueinfo, holder->process, wire::kRousingSignal, &info) == 0;
+  }
+
+  std::optional<Mark> holder;
+  bool has_slot = false;
+  bool may_refill = false;  // the connection has failed, and its last bytes may be in the ring (refill.hpp)
+  bool has_run = false;
+  bool has_gone = false;
+  bool is_in_agents_hands = false;
+  bool is_handed_on = false;
+
+ private:
+  [[nodiscard]] bool has(wire::MarkField field) const { return find_mark(descriptor_, field).has_value(); }
+
+  // See Holders::close_duplicate. Its own mark is back before the other goes.
+  [[nodiscard]] bool is_between_marks() const {
+    return has({wire::kHandedOnMark.start + 2, wire::kMarkValues - 2}) || has(wire::kSettledHolderMark);
+  }
+
+  int descriptor_;
+};
+
+// Whether a new holder goes on waiting. What would cost bytes or the connection is given up only when
+// somebody could have acted, and has not. The peer's bytes on a living connection are only late.
+bool is_worth_waiting(int descriptor, const Predecessor& other, const Asking& asking, bool depends_on_agent) {
+  if (other.has_run && !other.has_gone)
+    return !asking.is_in_vain(Patience::kForOwnRun, unless_given_up(kAwayBesideHolder));
+  if (other.has_run && tcp_state(descriptor) != TcpState::kClosed)
+    return !asking.is_in_vain(kHeirsLeastWait + kAgentsSearch, unless_given_up(kAwayAfterKill));
+  if (other.may_refill) {
+    const int64_t longest = other.has_slot ? kHeirsLeastWait
+                            : other.holder ? Patience::kForPeersRun
+                                           : kAgentsSearch;
+    return depends_on_agent ? !asking.is_in_vain(longest, kHeirsLeastWait) : asking.spent() < longest;
+  }
+  // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
+  if (!other.has_slot)
+    return asking.spent() < kAgentsSearch && find_mark(descriptor, wire::kRingBytesMark) &&
+           poll_now(descriptor, POLLIN) == 0;
+  if (!other.has_gone) return asking.spent() < Patience::kForPeersRun;
+  if (!other.has_run &&
+      (!find_mark(descriptor, wire::kReadingRingMark) || queued_bytes(descriptor, FIONREAD) > 0))
+    return false;
+  return asking.has_agent() && asking.spent() < kAgentsSearch;
 }
 
-// The holder that had the slot was killed. If its run is open, only the agent can put its ring's bytes before
-// the next.
-void take_over_from_dead_holder(Socket& socket, const wire::RecallSocket& request) {
+// For a holder that has waited in vain. False if it may not use the socket.
+bool go_on_without(Socket& socket, const Predecessor& other) {
   const int descriptor = socket.descriptor;
-  await_agents_search(descriptor, request);
-  if (has_others_run(descriptor)) reset_connection(socket, descriptor);
-  remove_lasting_marks(descriptor, wire::kRingsMark);
-}
-
-// Whether a relative's ring may have a failed connection's last bytes, which it or the agent would give up
-// (refill.hpp). One that has become another program would not, and could not bear the signal. No FIN passes a
-// ring's bytes.
-bool may_be_refilled(int descriptor) {
-  return find_mark(descriptor, wire::kRingBytesMark) && tcp_state(descriptor) == TcpState::kClosed &&
-         queued_bytes(descriptor, FIONREAD) == 0 && !fin_hides_errors(descriptor) &&
-         !find_mark(descriptor, wire::kHandedOnMark);
+  if (other.has_run) gave_up_at.store(rough_now());
+  if (other.has_gone) {
+    // Only the agent could have put the ring's bytes before the next.
+    if (other.has_left_run_open()) reset_connection(socket, descriptor);
+    if (other.has_slot) remove_lasting_marks(descriptor, wire::kRingsMark);
+    return true;
+  }
+  // What that holder's ring still has can no longer come, and it may have taken the socket's one error.
+  if (other.has_slot && !other.has_run && tcp_state(descriptor) == TcpState::kClosed &&
+      (poll_now(descriptor, 0) & POLLERR) == 0)
+    hold_error(socket, ECONNRESET);
+  return !other.has_run;
 }
 
 bool awaits_bytes(const Socket& socket) {
@@ -93,41 +150,21 @@ void await_peers_recall(Socket& socket, Patience& patience) {
 
 bool end_other_holders_rings(Socket& socket) {
   const int descriptor = socket.descriptor;
-  const wire::RecallSocket request{.cookie = cookie_of(descriptor)};
-  bool has_agent = true;
-  for (Patience patience(Patience::kForOwnRun);;) {
-    const bool lacks_bytes = may_be_refilled(descriptor);  // first, since a refill sets the kRingsMark
-    const bool awaits_refill = lacks_bytes && find_mark(descriptor, wire::kSettledHolderMark);
-    if (!awaits_refill && !find_mark(descriptor, wire::kRingsMark)) {
-      // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
-      const bool may_come = patience.spent() < kAgentsSearch && find_mark(descriptor, wire::kRingBytesMark) &&
-                            (lacks_bytes || poll_now(descriptor, POLLIN) == 0);
-      if (may_come && patience.nap()) continue;
-      break;
-    }
-    const bool may_write = !find_mark(descriptor, wire::kWritingRingMark);
-    if (may_write && patience.spent() > Patience::kForPeersRun) {
-      // What that holder's ring still has can no longer come, and it may have taken the socket's one error.
-      if (tcp_state(descriptor) == TcpState::kClosed && (poll_now(descriptor, 0) & POLLERR) == 0)
-        hold_error(socket, ECONNRESET);
-      break;
-    }
-    const auto holder = find_mark(descriptor, wire::kSettledHolderMark);
-    if (patience.is_time_to_ask()) {
-      has_agent = tell_agent_without_session(&request, sizeof request);
-      if (holder && (awaits_refill || (!may_write && (!has_agent || patience.spent() > kAgentsStart))))
-        rouse_holder(holder->process);
-    }
-    if (!holder && socket.holders.has_relatives() && !find_mark(descriptor, wire::kRecallMark) &&
-        !is_holder_between_marks(descriptor) &&
-        (!has_agent || patience.spent() > kAgentsSearch ||
-         (may_write && queued_bytes(descriptor, FIONREAD) > 0)))
-      return take_over_from_dead_holder(socket, request), true;
-    if (patience.nap()) continue;
-    if (!find_mark(descriptor, wire::kRecallMark)) return false;
-    patience.renew();
+  wire::RecallSocket request{.cookie = cookie_of(descriptor)};
+  bool has_roused = false;
+  for (Asking asking;; asking.nap()) {
+    const Predecessor other(socket);
+    const bool depends_on_agent = other.has_run || (other.may_refill && socket.holders.has_relatives() &&
+                                                    !other.is_handed_on && !has_roused);
+    if (other.is_in_agents_hands) asking.note_progress();
+    if (!is_worth_waiting(descriptor, other, asking, depends_on_agent)) return go_on_without(socket, other);
+    if (!asking.is_due() || !(other.has_slot || other.may_refill)) continue;
+    has_roused = other.may_refill && other.rouse();
+    request.descriptor = other.may_refill && other.holder && !has_roused ? descriptor : -1;
+    asking.ask(request, depends_on_agent && !has_roused);
+    if (other.has_run && !has_roused && (!asking.has_agent() || asking.spent() > kAgentsStart))
+      static_cast<void>(other.rouse());
   }
-  return true;
 }
 
 // A holder that takes a slot sets kRingsMark and then looks for other holders. This does the two the other
@@ -157,8 +194,12 @@ bool join_holders(Socket& socket) {
   return true;
 }
 
-void give_to_kernel(Socket& socket, Patience& patience) {
+void join_or_reset(Socket& socket) {
   if (!begin_holding(socket)) reset_connection(socket, socket.descriptor);
+}
+
+void give_to_kernel(Socket& socket, Patience& patience) {
+  join_or_reset(socket);
   if (socket.slot.load() == nullptr) return;
   look_for_death(socket);
   lock_and_end_rings(socket, Cause::kChoice);

@@ -13,7 +13,8 @@
 namespace nearwire::guest {
 
 // For a holder with no slot, after it has set its mark (holders.hpp). Has the rings of any other holder
-// ended, by the agent or else by that holder. False if that holder's run may still go on.
+// ended, by the agent or else by that holder, and waits for their marks to go. False if that holder's run may
+// still go on. journal/a-new-holder-waits.md has the limits.
 bool end_other_holders_rings(Socket& socket);
 
 bool join_holders(Socket& socket);
@@ -22,6 +23,10 @@ bool join_holders(Socket& socket);
 inline bool begin_holding(Socket& socket) {
   return !socket.holders.is_idle() || join_holders(socket);
 }
+
+// The same for a call that cannot fail. It comes before the socket is marked as handed on, since the agent
+// refills no such socket.
+void join_or_reset(Socket& socket);
 
 // Ends the socket's rings, whoever has them. Afterwards any code may use the kernel's socket. Where that
 // cannot be brought about, the connection fails visibly.

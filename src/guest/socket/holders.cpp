@@ -79,10 +79,8 @@ Census Holders::count_others(int descriptor) const {
     return Census::kBeyondProof;
   if (has_changed_hands_) return Census::kChangedHands;
   if (!has_relatives_) return Census::kAlone;
-  // In this order, because a relative sets the second before it loses its own mark. An agent that has a
-  // relative's last run in hand may yet remove a slot's marks.
-  const bool is_shared =
-      is_idle_ || find_mark(descriptor, wire::mark_fields(wire::kHolderMark, wire::kRecallMark));
+  // In this order, because a relative sets the second before it loses its own mark.
+  const bool is_shared = is_idle_ || find_mark(descriptor, wire::kHolderMark);
   if (find_mark(descriptor, wire::kHandedOnMark)) return Census::kChangedHands;
   return is_shared ? Census::kShared : Census::kAlone;
 }
@@ -110,6 +108,10 @@ bool Holders::has_claim_lasted(File& socket) const {
 // A relative or a taker sets its mark and then looks for this one.
 bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
   const int descriptor = socket.descriptor;
+  // A relative may still have the last slot, whose marks a refusal below would remove. And an agent that has
+  // ended its run may yet remove the new ones.
+  if (has_relatives_ && find_mark(descriptor, wire::mark_fields(wire::kHolderMark, wire::kRecallMark)))
+    return false;
   set_lasting_mark(descriptor, wire::kSlotMarks, 0, wire::kSlotMarks.length);
   if (has_shown_cookie && !may_be_shared() && slots_held_off == 0 &&
       !find_mark(descriptor, wire::kOutsideMark))
@@ -139,7 +141,8 @@ bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
 }
 
 void Holders::unmark(int descriptor) {
-  if (!has_relatives_ || is_idle_ || is_noted(descriptor)) return;
+  // A call that sleeps in the kernel does not come back to join, and the other user would take a slot.
+  if (!has_relatives_ || is_idle_ || is_noted(descriptor) || find_mark(descriptor, wire::kHolderMark)) return;
   is_idle_ = true;
   remove_process_marks(descriptor, wire::kHolderMark);
 }

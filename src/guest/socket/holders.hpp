@@ -82,7 +82,8 @@ class Holders {
   void note_restore(uint64_t cookie) { restored_cookie_ = cookie; }
   [[nodiscard]] bool is_restored() const { return restored_cookie_ != 0; }
 
-  // Before the process lets go of its host, since CRIU refuses to dump one with locks. It is idle again.
+  // Before the process lets go of its host, since CRIU refuses to dump one with locks. Unless a relative uses
+  // the socket too, it is idle again.
   void unmark(int descriptor);
 
   // Before the socket changes hands.

@@ -23,12 +23,27 @@ struct RefillingKernel {
   Patience patience{wire::kLongestRefillMs * kMillisecond};
 };
 
+// A process without privileges may set no more than net.core.rmem_max. But the kernel's own tuning goes up to
+// net.ipv4.tcp_rmem, and makes room for twice a low mark at once.
+void widen_for(int descriptor, uint32_t bytes) {
+  int locks = 0;
+  int low_mark = 0;
+  if (kReceiveBuffer.grow_towards(descriptor, 4 * bytes) >= 4 * bytes ||
+      !get_option(descriptor, SOL_SOCKET, SO_BUF_LOCK, locks) ||
+      !get_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, low_mark))
+    return;
+  set_option(descriptor, SOL_SOCKET, SO_BUF_LOCK, locks & ~kReceiveBuffer.lock);
+  set_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, 2 * bytes);
+  set_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, low_mark);
+  set_option(descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
+}
+
 bool deliver(Socket& socket, channel::Reader& ring) {
   const int descriptor = socket.descriptor;
   socket.in.tcp.forget();
   socket.out.tcp.forget();
   keep_own_name(socket, descriptor);
-  kReceiveBuffer.grow_towards(descriptor, 4 * ring.unread());
+  widen_for(descriptor, ring.unread());
   return wire::Refill(descriptor, RefillingKernel()).deliver(ring.unread(), [&](int sender, uint32_t left) {
     return ring.read(left, false, [sender](const unsigned char* bytes, uint32_t count) {
       const long sent = sys(SYS_sendto, sender, bytes, count, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
@@ -56,7 +71,10 @@ void refill(Socket& socket) {
   change_lock(descriptor, F_SETLK, F_RDLCK, wire::kRingsMark);
   const OnExit unmarked([descriptor] { remove_process_marks(descriptor, wire::kRingsMark); });
   if (!deliver(socket, socket.in.ring)) return reset_connection(socket, descriptor);
-  if (int error = 0; is_told_elsewhere) get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
+  if (!is_told_elsewhere) return;
+  int error = 0;
+  get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
+  take_unread_reset(descriptor);  // a departure's note of the same reset
 }
 
 bool renew_reset(Socket& socket) {

@@ -58,7 +58,8 @@ void reset_connection(Socket& socket, int descriptor) {
   // The peer must not take this for a death, if the process then ends with its run open.
   if (socket.slot.load() != nullptr && !socket.has(Fact::kWasReset)) own_end(socket).always_resets.store(1);
   keep_own_name(socket, descriptor);
-  if (state == TcpState::kClosed || connect_to_nothing(descriptor) == -EISCONN)
+  // On a blocking socket, that question would wait for the handshake of a refill that has failed.
+  if (state == TcpState::kClosed || state == TcpState::kSynSent || connect_to_nothing(descriptor) == -EISCONN)
     socket.note(Fact::kCannotRedial);
   socket.note(Fact::kWasReset);
   socket.forget(Fact::kPeerHasClosed);

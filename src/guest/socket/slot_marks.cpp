@@ -16,4 +16,15 @@ void remove_spent_marks(const Socket& socket, wire::Look look) {
   if (const auto spent = spent_marks(owed_by(socket), look)) remove_lasting_marks(socket.descriptor, *spent);
 }
 
+void mark_owed_bytes(const Socket& socket) {
+  const wire::MarkField marks = wire::mark_fields(wire::kReadingRingMark, wire::kRingBytesMark);
+  if (owed_by(socket).has_bytes) set_lasting_mark(socket.descriptor, marks, 0, marks.length);
+}
+
+void mark_for_relatives(const Socket& socket) {
+  if (socket.slot.load() != nullptr && (socket.is(State::kDraining) || has_lost_recalled_bytes(socket)) &&
+      !find_mark(socket.descriptor, wire::kRingBytesMark))
+    mark_owed_bytes(socket);
+}
+
 }  // namespace nearwire::guest

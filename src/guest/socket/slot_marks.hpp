@@ -10,5 +10,10 @@ namespace nearwire::guest {
 wire::Owed owed_by(const Socket& socket);
 // The same. Removes the marks for which nothing is owed.
 void remove_spent_marks(const Socket& socket, wire::Look look);
+// The same, with process_lock. Sets those for the incoming ring's bytes, which nobody else would know of.
+void mark_owed_bytes(const Socket& socket);
+// With process_lock, before a fork. Does so if they have gone: for a checkpoint's sake, or with a recall that
+// has since failed.
+void mark_for_relatives(const Socket& socket);
 
 }  // namespace nearwire::guest

@@ -9,7 +9,14 @@
 
 namespace nearwire::guest {
 
-enum class TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClosed = 7, kCloseWait = 8 };
+enum class TcpState : uint8_t {
+  kEstablished = 1,
+  kSynSent = 2,
+  kFinWait1 = 4,
+  kFinWait2 = 5,
+  kClosed = 7,
+  kCloseWait = 8
+};
 TcpState tcp_state(int descriptor);
 
 inline bool peers_stream_has_ended(TcpState state) {

@@ -46,6 +46,7 @@ inline constexpr MarkField kHandedOnMark = mark_field(4);
 // slot_marks.hpp decides both.
 inline constexpr MarkField kRingsMark{mark_field(9).start, 2};
 inline constexpr MarkField kWritingRingMark{kRingsMark.start, 1};
+inline constexpr MarkField kReadingRingMark{kRingsMark.start + 1, 1};
 // Lasting, and set with those: a holder's ring may have bytes that the kernel lacks. Only a guest that has
 // seen otherwise removes it, so it outlasts their writer, the agent and that holder.
 inline constexpr MarkField kRingBytesMark{kRingsMark.start + kRingsMark.length, 1};

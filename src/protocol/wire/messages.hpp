@@ -264,7 +264,8 @@ struct Recall {
 // kRingsMark (marks.hpp).
 struct RecallSocket {
   Type type = Type::kRecallSocket;
-  uint32_t unused = 0;
+  // The asker's own, if the agent is to rouse the relative that has the slot (rousing.hpp). With no session.
+  int32_t descriptor = -1;
   uint64_t cookie;  // SO_COOKIE
 };
 

@@ -1,10 +1,8 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A process that has written to a ring is killed while no agent runs. A child that has inherited the socket waits 2 s for an agent, and the connection is then reset.
-# Harm: reset
-# Rank: 62
-# Why: The child cannot see its parent's ring, so only the agent can put that ring's bytes before the child's.
-"""The agent and its supervisor are killed. A writer forks and is killed, and its child writes. In `control` the agent runs."""
+# Status: fixed
+"""A writer forks and is killed while no agent listens, and its child writes. An agent comes back 4 s later.
+The child must then go on behind its parent's bytes. In `control` the agent runs.
+"""
 
 import os
 import signal
@@ -17,15 +15,16 @@ from rig.verdict import need
 def main():
     reader, writer = End("vm0"), End("vm1")
     connect(reader, writer)
+    agent = status()
     if not CONTROL:
-        agent = status()
-        os.kill(agent["pid"], signal.SIGSTOP), os.kill(agent["worker_pid"], signal.SIGSTOP)
-        # The worker first, since it dies with its supervisor.
-        os.kill(agent["worker_pid"], signal.SIGKILL), os.kill(agent["pid"], signal.SIGKILL)
+        os.kill(agent["pid"], signal.SIGSTOP), os.kill(agent["worker_pid"], signal.SIGKILL)
     writer("c.send(bytes(100))")
     writer("os.fork() and os.kill(os.getpid(), signal.SIGKILL)\n0")
     writer.p.wait()
-    sent = writer("c.send(b'x')")
+    writer.tell("c.send(b'x')")
+    writer.is_silent(4)
+    os.kill(agent["pid"], signal.SIGCONT)
+    sent = writer.hear()
     came = reader("c.recv(101, socket.MSG_WAITALL)")
     print("expected: the child sends 1 and the reader gets 101\ncame:    ", sent, came)
     need((sent == 1) == (came == 101), "that is a worse bug than this one")
