@@ -13,7 +13,7 @@ The model had the same early free as the code, and so had never complained. With
 The count must be the one that the recall began with. A restore, a disconnect and a refill each start it again, and each leaves a sign: a new cookie, no peer's name, or the mark of the socket's old name.
 Behind any of them the ring stays frozen, and a read that would skip its bytes fails. The same goes for a socket that has been given TLS keys since.
 
-A refill drops the kernel's queue, which by then holds the first of the recalled bytes. The ring takes those back first, by one call that empties the queue. To subtract `FIONREAD` would repeat whatever another holder read meanwhile.
+A refill drops the kernel's queue, which by then holds the first of the recalled bytes, and a peek must show both parts. So the ring takes those back, by one call that empties the queue. To subtract `FIONREAD` would repeat whatever another holder read meanwhile.
 
 ## What we did not do
 

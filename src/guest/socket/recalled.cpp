@@ -64,13 +64,29 @@ std::optional<uint32_t> missing_for_good(const Socket& socket) {
   return missing_by_kernel(socket, *ring);
 }
 
-// With the kernel's queue empty. A FIN would have been counted as a byte, and none passes a ring's.
-void thaw_last(Socket& socket, uint32_t count) {
+// Empties the kernel's queue by one call, so that any other read is wholly before it. Returns the count.
+uint32_t take_back_queued(Socket& socket) {
+  const MayTakeError taking(socket);
+  const long taken =
+      sys(SYS_recvfrom, socket.descriptor, nullptr, INT32_MAX, MSG_TRUNC | MSG_DONTWAIT, nullptr, nullptr);
+  if (taken < 0) hold_taken_error(socket, static_cast<int>(-as_reported(socket, taken)));
+  return std::max(taken, 0L);
+}
+
+// A FIN would have been counted as a byte, and none passes a ring's.
+bool thaw(Socket& socket, bool may_take_back) {
+  std::optional<uint32_t> left = missing_for_good(socket);
+  if (!left) return false;
+  if (queued_bytes(socket.descriptor, FIONREAD) != 0) {
+    if (*left == 0 || !may_take_back) return false;
+    *left += take_back_queued(socket);
+  }
   channel::Reader& ring = socket.in.ring;
   socket.flow.recalled.store(Recalled::kThawed);
-  if (!ring.collect() || (count != 0 && fin_hides_errors(socket.descriptor)) ||
-      !ring.thaw(ring.unread() - count))
+  if (!ring.collect() || (*left != 0 && fin_hides_errors(socket.descriptor)) ||
+      !ring.thaw(ring.unread() - *left))
     socket.note(Fact::kRingIsNonsense);
+  return true;
 }
 
 // Whether the kernel has yet to get some that a peek or FIONREAD has shown in the ring.
@@ -106,22 +122,13 @@ bool pass_recalled(Socket& socket) {
   return false;
 }
 
+// Another holder may be about to read the queue.
 bool thaw_ring(Socket& socket) {
-  const std::optional<uint32_t> missing = missing_for_good(socket);
-  if (!missing || queued_bytes(socket.descriptor, FIONREAD) != 0) return false;
-  thaw_last(socket, *missing);
-  return true;
+  return thaw(socket, !socket.holders.may_be_shared());
 }
 
-// One call takes all that is queued, so another holder's read is wholly before it.
 void thaw_for_refill(Socket& socket) {
-  const uint32_t missing = missing_for_good(socket).value_or(0);
-  if (missing == 0) return;
-  const long taken = queued_bytes(socket.descriptor, FIONREAD) == 0
-                         ? 0
-                         : sys(SYS_recvfrom, socket.descriptor, nullptr, INT32_MAX, MSG_TRUNC | MSG_DONTWAIT,
-                               nullptr, nullptr);
-  thaw_last(socket, missing + std::max(taken, 0L));
+  thaw(socket, true);
 }
 
 uint32_t recalled_bytes_missing(const Socket& socket) {
@@ -130,7 +137,8 @@ uint32_t recalled_bytes_missing(const Socket& socket) {
 }
 
 bool has_lost_recalled_bytes(const Socket& socket) {
-  return missing_for_good(socket).value_or(0) != 0;
+  return (socket.flow.recalled.load() == Recalled::kThawed && has_unread_in_ring(socket)) ||
+         missing_for_good(socket).value_or(0) != 0;
 }
 
 bool is_being_recalled(const Socket& socket) {

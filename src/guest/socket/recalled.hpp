@@ -7,7 +7,7 @@
 //   From             To        When
 //   kAwaited         kKept     the run is over, as far as this end will see, and the kernel lacks some bytes
 //   kKept            kAwaited  the kernel has them all. Their records are freed, and the ring may open again
-//   kAwaited, kKept  kThawed   the kernel's socket has closed, and its queue is empty
+//   kAwaited, kKept  kThawed   the kernel's socket has closed
 #pragma once
 
 #include "guest/socket/socket.hpp"
@@ -18,9 +18,9 @@ namespace nearwire::guest {
 
 // With a slot. Frees a frozen ring's bytes if the kernel has them. False if the ring is still frozen.
 bool pass_recalled(Socket& socket);
-// True if a frozen ring is now to be read in place, from the first byte that the kernel never got.
+// True if a frozen ring is now to be read in place. It takes back the bytes that the kernel still has queued.
 bool thaw_ring(Socket& socket);
-// The same before a refill, which would drop the kernel's queue. The ring takes those bytes back too.
+// The same before a refill, which would drop that queue, so even if the socket has other holders.
 void thaw_for_refill(Socket& socket);
 
 // The rest need no lock.

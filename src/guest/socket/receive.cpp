@@ -124,6 +124,9 @@ class Reception {
     // If the ring is frozen any later, the read of it is overtaken.
     const bool is_recalled = is_frozen(socket_.in.ring.ring());
     if (is_being_recalled(socket_) && !std::exchange(has_awaited_recall_, true)) return Next::kAwaitRecall;
+    // The kernel's part alone would be too short an answer for these.
+    if (is_recalled && (peek_ || wait_all_) && !transfer_.kernel_only && thaw_ring(socket_))
+      return Next::kLookAgain;
     // A pipe could not give back bytes that are recalled while it takes them.
     if ((is_recalled && !pass_recalled(socket_)) || transfer_.kernel_only)
       return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;

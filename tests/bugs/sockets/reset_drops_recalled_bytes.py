@@ -25,6 +25,9 @@ def read(size=lambda: 3000):
     return [len(got), answer.startswith(got)]
 def queued(c=c, request=termios.FIONREAD):
     return struct.unpack('i', fcntl.ioctl(c, request, bytes(4)))[0]
+def at_once(flags):
+    got = c.recv(len(answer), flags)
+    return [len(got), answer.startswith(got)]
 def cat():
     got = subprocess.run('/bin/cat', stdin=c, capture_output=True, env={}).stdout
     return [len(got), answer.startswith(got)]
@@ -40,7 +43,7 @@ ENDS = {
     "a late linger": ("0", LINGER, "0"),
     "a shutdown on an unread byte": ("c.send(b'x')", "c.shutdown(socket.SHUT_WR)", "0"),
 }
-WAYS = "read()", "read(queued)", "cat()", "child()"
+WAYS = "read()", "[queued(), read(queued)[1]]", "at_once(socket.MSG_PEEK)", "at_once(socket.MSG_WAITALL)", "cat()", "child()", "queued() and child()"
 
 
 def is_right(end, way):
