@@ -165,11 +165,12 @@ bool has_peer_died_alone(const Socket& socket) {
   return !peers_end(socket).may_have_heir() && socket.mapping->has_peer_died(socket.slot_index);
 }
 
+// The agent may have ended the run just now. The error is held only once this guest has seen that.
 bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  return slot != nullptr && has_unread(socket.outgoing(*slot)) && own_end(socket).run() != Run::kNone &&
-         !has_peer_announced_end(socket) && !socket.mapping->may_be_parted(socket.slot_index) &&
-         !socket.has(Fact::kHasFailed);
+  return slot != nullptr && has_unread(socket.outgoing(*slot)) &&
+         __atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED) && !has_peer_announced_end(socket) &&
+         !socket.mapping->may_be_parted(socket.slot_index) && !socket.has(Fact::kHasFailed);
 }
 
 bool may_lack_ring_bytes(const Socket& socket) {
