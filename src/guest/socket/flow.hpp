@@ -62,6 +62,7 @@ struct Flow {
   int64_t shown_at;       // when the writer was last shown progress
 
   // Under the sending turn.
+  Atomic<bool> awaits_dead_readers_end;  // which must read as a reset, so the socket keeps its slot (run.cpp)
   Peak sent;
   Burst burst;
   uint32_t send_buffer;   // its size at the last look, or UINT32_MAX if it is not to be widened

@@ -99,6 +99,7 @@ void go_on_without_slot(Socket& socket) {
 bool needs_slot(Socket& socket) {
   if (socket.has(Fact::kRingIsNonsense)) return false;
   return has_unread_in_ring(socket) || awaits_peers_run(socket) || recalled_bytes_missing(socket) != 0 ||
+         socket.flow.awaits_dead_readers_end.load() ||
          (socket.has(Fact::kPeerHasClosed) && has_unread(incoming_of(socket)));
 }
 
@@ -230,7 +231,7 @@ void settle_at_end(Socket& socket) {
   const bool is_own_end =
       socket.barrier != wire::Reason::kNone && !peers_stream_has_ended(tcp_state(socket.descriptor));
   lock_and_end_rings(socket, is_own_end ? Cause::kChoice : Cause::kKernelEnd);
-  if (!__atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED)) return;
+  if (!is_run_unsettled(socket)) return;
   const InTurn turn(socket, socket.out.turn);
   insist_on_end_of_run(socket);
 }

@@ -168,9 +168,9 @@ bool has_peer_died_alone(const Socket& socket) {
 // The agent may have ended the run just now. The error is held only once this guest has seen that.
 bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  return slot != nullptr && has_unread(socket.outgoing(*slot)) &&
-         __atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED) && !has_peer_announced_end(socket) &&
-         !socket.mapping->may_be_parted(socket.slot_index) && !socket.has(Fact::kHasFailed);
+  return slot != nullptr && has_unread(socket.outgoing(*slot)) && is_run_unsettled(socket) &&
+         !has_peer_announced_end(socket) && !socket.mapping->may_be_parted(socket.slot_index) &&
+         !socket.has(Fact::kHasFailed);
 }
 
 bool may_lack_ring_bytes(const Socket& socket) {

@@ -99,6 +99,14 @@ void report_dead_reader(Socket& socket, int descriptor) {
       socket, error == 0 || error == EPIPE ? ECONNRESET : static_cast<int>(-as_reported(socket, -error)));
 }
 
+// For bytes that have been recalled unread. If a dead reader's FIN is late, the question stays open.
+void look_for_dead_reader(Socket& socket, int descriptor) {
+  const bool is_late = !has_peer_announced_end(socket) && queued_bytes(descriptor, SIOCOUTQ) != 0 &&
+                       has_peer_died_alone(socket) && (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) == 0;
+  if (!is_late && has_reader_died_on_bytes(socket, descriptor)) report_dead_reader(socket, descriptor);
+  socket.flow.awaits_dead_readers_end.store(is_late);
+}
+
 // After an unseen close the number may be another socket's.
 int descriptor_for_recall(const Socket& socket, bool has_bytes) {
   const bool is_sure =
@@ -159,6 +167,7 @@ bool begin_run(Socket& socket, uint32_t given) {
 }
 
 Recall end_run(Socket& socket) {
+  if (socket.flow.awaits_dead_readers_end.load()) look_for_dead_reader(socket, socket.descriptor);
   if (!socket.out.has_run) return Recall::kDone;
   socket.out.tcp.is_confirmed = false;
   channel::Ring& ring = socket.out.ring.ring();
@@ -171,7 +180,7 @@ Recall end_run(Socket& socket) {
           : channel::recall(socket.mapping->view, ring, own_end(socket), Run::kWriterRecalls, kernel);
   if (outcome == Recall::kBusy || outcome == Recall::kNoRoom) return outcome;
   if (!kernel.has_restored_linger()) learn_of_agents_recall(socket, kernel, descriptor);
-  if (has_bytes && has_reader_died_on_bytes(socket, descriptor)) report_dead_reader(socket, descriptor);
+  if (has_bytes) look_for_dead_reader(socket, descriptor);
   socket.out.has_run = false;
   return Recall::kDone;
 }

@@ -22,6 +22,10 @@ void abandon_run(Socket& socket);
 
 // The rest need no lock.
 
+// Whether this guest has yet to see its last run end, and to learn whether its reader died on those bytes.
+inline bool is_run_unsettled(const Socket& socket) {
+  return __atomic_load_n(&socket.out.has_run, __ATOMIC_RELAXED) || socket.flow.awaits_dead_readers_end.load();
+}
 // With a slot. Whether a living agent is in the middle of its recall, which it will finish however long it is
 // held up.
 bool is_agent_recalling(const Socket& socket);

@@ -171,6 +171,7 @@ void drop_slot(Socket& socket) {
   socket.out.has_run = socket.is_wound_down = false;
   socket.out.peers_doorbell = 0;
   socket.flow.recalled.store(Recalled::kAwaited);
+  socket.flow.awaits_dead_readers_end.store(false);
   for (const Fact fact : {Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kHasAwaitedPeer})
     socket.forget(fact);
 }
