@@ -103,12 +103,19 @@ void Registry::restore(const Records& stored) {
     if (vm->netns) pids.emplace(vm->netns->inode, vm->spec.pid);
   }
   const std::function<void()> warn_earlier = with_.earlier_crash_notice(std::move(pids));
-  warn_earlier();  // before the monitor has any partner to reset
+  if (warn_earlier) warn_earlier();  // before the monitor has any partner to reset
+  // With no keeper, only the recovery finds a dead VM's channels. A reset that was drawn before that would
+  // pass for a killed program's.
+  with_.crashes.hold_checks(!warn_earlier && std::ranges::any_of(stored.vms, [this](const VmRecord& each) {
+    return !each.departed &&
+           (!members_.contains(each.spec.name) || fleet::has_ended(fleet::anchor_of(each.spec.pid)));
+  }));
   to_local::Recover recovery;
   for (const auto& [name, vm] : members_) {
     vm->admission = ++numbers_;
     fleet::MonitoredVm watched = monitored(*vm);
-    watched.warn_partners = [own = watched.warn_partners, warn_earlier] { own(), warn_earlier(); };
+    if (warn_earlier)
+      watched.warn_partners = [own = watched.warn_partners, warn_earlier] { own(), warn_earlier(); };
     with_.crashes.restore(watched, vm->is_away(), fleet::Time(vm->restore_due_ms));
     if (vm->is_here()) recovery.vms.emplace(vm->id, begin_search(*vm));
   }
@@ -148,6 +155,7 @@ void Registry::restore(const VmRecord& record, State state) {
 }
 
 void Registry::hear(to_broker::OlderNamespaces message) {
+  with_.crashes.hold_checks(false);  // the recovery is over before any of its messages is heard
   older_namespaces_ = std::move(message.inodes);
   for (const auto& [name, vm] : members_) {
     if (vm->netns) older_namespaces_.erase(vm->netns->inode);
@@ -304,6 +312,8 @@ Vm& Registry::admit_new(const control::VmSpec& spec, Netns netns, bool discovere
     const Vm& earlier = vm(spec.name);
     if (earlier.netns_cookie != netns.cookie && earlier.spec.pid != spec.pid)
       with_.crashes.note_replacement(spec.name);
+    // It may have crashed, and its partners' sockets will now be challenged.
+    if (earlier.netns_cookie != netns.cookie) earlier.crash_notice->give();
     remove(spec.name);
   }
   if (const Vm* twin = in_namespace(netns.cookie); twin != nullptr && life::is_registered(twin->state))

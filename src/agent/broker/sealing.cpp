@@ -18,6 +18,10 @@ void Sealing::begin(uint64_t id, const std::shared_ptr<ChannelFile>& file, Exten
     ++seal.awaited;
     clearings->then([this, id] { advance(id, [](Seal& same) { --same.awaited; }); });
   }
+  std::array<PeersVm, 2> vms;
+  for (const Part& part : parts) {
+    if (const Vm& vm = part.party->vm; vm.netns) vms.at(part.side) = {vm.netns->inode, vm.spec.pid};
+  }
   for (Part& part : parts) {
     auto [party, side, desk, ends] = std::move(part);
     const std::shared_ptr<Barrier> departure = seal.departures.emplace_back(party->vm.seals_under_way());
@@ -35,7 +39,7 @@ void Sealing::begin(uint64_t id, const std::shared_ptr<ChannelFile>& file, Exten
     }
     const bool has_vm_ended = party->vm.crash_notice->is_given() && !life::is_registered(party->vm.state);
     local_(to_local::BeginSeal{party->session, KeptSlots(file, std::move(recalls)), std::move(ends), id, side,
-                               desk, has_vm_ended});
+                               desk, has_vm_ended, vms.at(1 - side)});
   }
   seal.timer.async_wait([this, id](std::error_code cancelled) {
     if (!cancelled) advance(id, [](Seal& late) { late.is_overdue = true; });

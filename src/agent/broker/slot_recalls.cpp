@@ -36,6 +36,9 @@ void SlotRecalls::recall_both(const Ends& ends, uint32_t asker) {
 void SlotRecalls::look_at(const Ends& ends) {
   bool stands_still = false;
   for (const SlotEnd& writer : ends) {
+    // A guest that has closed with no room for its recall has sent one reset, which may have been lost.
+    if (writer.shared().has_left() && writer.shared().run() == Run::kStranded && !writer.peer().has_left())
+      recall(ends[1 - writer.side], [](SlotRecalls&) {});
     const channel::Ring& ring = writer.outgoing();
     if ((!channel::has_unread(ring) && !is_sealed(writer)) || !has_open_run(writer)) continue;
     const Key key(writer.slot, writer.side);

@@ -31,6 +31,12 @@ struct SlotEnd {
   uint32_t peers_desk = 0;
 };
 
+// The VM of a channel's other side. It is all zero if that has a kernel of its own.
+struct PeersVm {
+  ino_t netns = 0;
+  pid_t pid = 0;  // whose end is the VM's, if it has one
+};
+
 // While it lives, the channel stays mapped and none of its slots is given out again. The local part lets go
 // of it when the work that came with it is over, so `waiters` learn of that.
 class KeptSlots {
@@ -46,7 +52,7 @@ class KeptSlots {
   }
 
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
-  [[nodiscard]] ino_t inode() const { return file_->inode(); }
+  [[nodiscard]] const std::shared_ptr<ChannelFile>& file() const { return file_; }
 
  private:
   std::shared_ptr<Barrier> waiters_;  // the last to go

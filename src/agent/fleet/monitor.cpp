@@ -276,7 +276,7 @@ Ruling CrashMonitor::rule(const std::string& name, const AddressKey& peer, Time 
   std::unique_lock lock(mutex_);
   const auto found = vms_.find(name);
   // CRIU would restore a reset as a clean end. The VM's connections are all checked when it arrives.
-  if (found == vms_.end() || found->second.is_being_dumped) return {};
+  if (found == vms_.end() || found->second.is_being_dumped || holds_checks_) return {};
   const WatchedVm& vm = found->second;
   if (identity_.alone) note_heard_alone(peer, heard);
   // Most of the connections in the host's own namespace have nothing to do with Nearwire.

@@ -75,6 +75,8 @@ class CrashMonitor {
   }
   // Call it once all are restored. It looks at the connections that may have missed a ruling meanwhile.
   void resume();
+  // Meanwhile it sends nothing in the name of any socket.
+  void hold_checks(bool holds);
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
@@ -186,6 +188,7 @@ class CrashMonitor {
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
   bool has_resumed_ = false;   // until then, VMs that died unseen have yet to be restored
+  bool holds_checks_ = false;
   const Time inherited_watch_ = store_.last_pulse();
   const std::set<uint64_t> left_unplugged_ = store_.last_unplugged();
   std::future<std::set<Address>> own_addresses_ = base::JobQueue().start(own_addresses);

@@ -133,6 +133,11 @@ void CrashMonitor::resume() {
   asio::post(loop_, [this] { watch_anchors(); });
 }
 
+void CrashMonitor::hold_checks(bool holds) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(holds_checks_, holds) && !holds) sweeper_.suspect_all();
+}
+
 void CrashMonitor::depart(const std::string& name) {
   const std::lock_guard lock(mutex_);
   const auto found = vms_.find(name);

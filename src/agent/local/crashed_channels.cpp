@@ -54,6 +54,7 @@ std::map<ino_t, std::set<uint64_t>> give_crash_notice_for(pid_t worker, ino_t de
 std::function<void()> crash_notice_for_keepers(std::map<ino_t, pid_t> vms) {
   std::map<pid_t, std::string> keepers;  // the result outlives them, so it holds no descriptor
   for (const Process& each : keeper::earlier()) keepers.emplace(each.pid(), start_of(each));
+  if (keepers.empty()) return {};
   return [keepers, all = std::make_shared<const std::map<ino_t, pid_t>>(std::move(vms))] {
     std::map<ino_t, bool> known;
     const auto is_dead = [&](ino_t netns) {

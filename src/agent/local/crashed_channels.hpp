@@ -18,7 +18,7 @@ std::map<ino_t, std::set<uint64_t>> give_crash_notice_for(pid_t worker, ino_t de
 // For a new worker, which holds no channel of a VM that crashed before it had recovered. `vms` has the
 // `--pid` of each, or 0, by its namespace. The result gives that notice for every VM that has ended or is
 // missing there, among the mappings that earlier workers have left (processes/keeper.hpp). Any thread may
-// call it.
+// call it. It is empty if there is no keeper.
 std::function<void()> crash_notice_for_keepers(std::map<ino_t, pid_t> vms);
 
 }  // namespace nearwire::agent

@@ -2,8 +2,10 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "agent/channels/ending.hpp"
 #include "agent/channels/lease.hpp"
@@ -65,6 +67,17 @@ Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<voi
   return loan;
 }
 
+bool with_own_descriptors(const std::function<void()>& work) try {
+  bool has_table = false;
+  std::jthread([&] {
+    has_table = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+    if (has_table) work();
+  }).join();
+  return has_table;
+} catch (const std::system_error&) {
+  return false;
+}
+
 void force_send_buffer(int socket, uint32_t bytes) {
   const int locks = socket_option<int>(socket, SO_BUF_LOCK);
   const uint32_t half = bytes / 2;  // the kernel doubles it, and locks it
@@ -89,3 +102,10 @@ void widen_buffer(const Process& process, const SlotEnd& sender, const wire::Wid
 }
 
 }  // namespace nearwire::agent
+
+#ifdef __SANITIZE_THREAD__
+// It takes all threads to share one table of descriptors, and so two files with one number for the same file.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:with_own_descriptors\n";
+}
+#endif

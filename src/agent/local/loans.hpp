@@ -27,6 +27,11 @@ bool is_in_slot(const SlotEnd& end);
 Loan with_loan(const Lender& lender, const SlotEnd& end, const std::function<void(int socket)>& use,
                std::optional<int> descriptor = {});
 
+// A POSIX lock belongs to a table of descriptors, and goes when any descriptor of its file is closed there.
+// Other errands borrow and close the same sockets, so `work` gets a thread with an empty table of its own.
+// That also keeps two of the agent's recalls apart. False if there is no such thread.
+bool with_own_descriptors(const std::function<void()>& work);
+
 // Sets a send buffer of any size, and leaves the kernel as free to tune it as it was.
 void force_send_buffer(int socket, uint32_t bytes);
 

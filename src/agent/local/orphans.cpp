@@ -131,6 +131,15 @@ bool seal_channel(const Process& process, const ChannelName& name,
 
 }  // namespace
 
+std::vector<SlotEnd> ends_of(pid_t pid, const ChannelName& name, channel::Channel& memory,
+                             const LeaseSigner& signer) {
+  std::vector<SlotEnd> ends;
+  for (const Place& place : places_in(name, memory, signer)) {
+    if (place.pid == pid) std::ranges::copy(ends_at(place, name, memory, signer), std::back_inserter(ends));
+  }
+  return ends;
+}
+
 bool seal_orphan(const DeviceChannel& orphan, const LeaseSigner& signer) {
   ChannelName name{.id = DeviceChannel::kIdInLeases, .pids = {kUnknownProcess, kUnknownProcess}};
   name.pids.at(orphan.side) = orphan.pid;

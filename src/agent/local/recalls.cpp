@@ -9,6 +9,7 @@
 #include <map>
 #include <thread>
 
+#include "agent/local/dead_peers.hpp"
 #include "agent/local/loans.hpp"
 #include "agent/local/refill.hpp"
 #include "protocol/channel/recall.hpp"
@@ -96,8 +97,9 @@ short dead_peers_end(int socket, const SlotEnd& end) {
 // Whether a dead peer's FIN or reset matters, and has yet to come. None does if a forked child has its
 // socket.
 bool awaits_dead_peer(int socket, const SlotEnd& end) {
-  return end.has_peer_died() && end.peer().has_ended.load() == 0 &&
-         (end.peer().run() != Run::kNone || owes_bytes(end)) && events_of(socket) == 0;
+  const bool matters =
+      end.peer().run() != Run::kNone || (end.peer().has_ended.load() == 0 && owes_bytes(end));
+  return end.has_peer_died() && matters && events_of(socket) == 0;
 }
 
 // For bytes that have been recalled behind a dead reader's FIN. That may be the half-close of an heir, whose
@@ -105,18 +107,6 @@ bool awaits_dead_peer(int socket, const SlotEnd& end) {
 bool are_bytes_lost(int socket, const SlotEnd& writer) {
   pollfd answer{socket, 0, 0};
   return !writer.peer().may_have_heir() || poll(&answer, 1, 1) > 0;
-}
-
-// A reset that comes with a death is the dead process's own. An agent that finds it dead later cannot tell.
-void rule_out_peers_heir(int socket, const SlotEnd& end) {
-  if (end.peer().run() != Run::kNone && (dead_peers_end(socket, end) & POLLHUP) != 0)
-    end.peer().always_resets.replace(channel::End::kMayHaveHeir, 0);
-}
-
-// It cannot tell a kill from a VM's crash either. But a reset that has not come by now is not the death's.
-void doubt_later_reset(int socket, const SlotEnd& end) {
-  if (end.has_peer_died() && end.peer().run() != Run::kNone && dead_peers_end(socket, end) == 0)
-    end.peer().always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
 // Whether the socket has closed before they all came. Their reader then has the only copy.
@@ -183,20 +173,6 @@ bool settle(int socket, const SlotEnd& end, Scope scope) {
   return true;
 }
 
-// A POSIX lock belongs to a table of descriptors, and goes when any descriptor of its file is closed there.
-// Other errands borrow and close the same sockets, so `work` gets a thread with an empty table of its own.
-// That also keeps two of the agent's recalls apart. False if there is no such thread.
-bool with_own_descriptors(const std::function<void()>& work) try {
-  bool has_table = false;
-  std::jthread([&] {
-    has_table = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
-    if (has_table) work();
-  }).join();
-  return has_table;
-} catch (const std::system_error&) {
-  return false;
-}
-
 // A living guest maps a channel for as long as it has a slot there.
 bool has_executed(const Process& process, const std::vector<SlotEnd>& ends, ino_t memfd) {
   return memfd != 0 && process.has_unmapped(memfd) && std::ranges::any_of(ends, [](const SlotEnd& end) {
@@ -241,7 +217,7 @@ Heirs heirs_in(ino_t netns) {
 }
 
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
-                                 const Heirs& heirs, ino_t memfd) {
+                                 const Acquaintance* known) {
   if (ends.empty()) return {};
   const Clock::time_point closed_by = Clock::now() + kClosing;
   std::vector<SlotEnd> unfinished;
@@ -254,8 +230,9 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
       is_early = Clock::now() < closed_by && awaits_dead_peer(socket, end);
       if (is_early) return;
       is_settled = settle(socket, end, scope);
-      if (heirs.valid()) return rule_out_peers_heir(socket, end);
-      if (scope == Scope::kChannel) doubt_later_reset(socket, end);
+      if (scope == Scope::kChannel)
+        judge_dead_peer(socket, end, known != nullptr ? &known->peers_vm : nullptr);
+      if (scope == Scope::kSlot && end.peer().has_left() && is_owed_a_reset(end)) draw_reset(socket);
     });
     has_had_all &= loan == Loan::kMade || end.shared().has_left();
     if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
@@ -272,11 +249,13 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
     }
   };
   if (!with_own_descriptors(recall_all)) return ends;
-  if (has_had_all || !(process.is_ending() || has_executed(process, ends, memfd))) return unfinished;
+  if (has_had_all ||
+      !(process.is_ending() || (known != nullptr && has_executed(process, ends, known->memfd))))
+    return unfinished;
   const SlotEnd& any = ends.front();
   if ((any.memory->header.state.load() & Header::kSealed) == 0)
     any.memory->desk(any.side, any.desk).state.fetch_or(channel::Desk::kDied);
-  if (heirs.valid()) recall_from_heirs(heirs, ends);
+  if (known != nullptr) recall_from_heirs(known->heirs, ends);
   return {};
 }
 
@@ -304,10 +283,3 @@ void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends) {
 }
 
 }  // namespace nearwire::agent
-
-#ifdef __SANITIZE_THREAD__
-// It takes all threads to share one table of descriptors, and so two files with one number for the same file.
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:with_own_descriptors\n";
-}
-#endif

@@ -19,12 +19,18 @@ enum class Scope { kSlot, kChannel };
 using Heirs = std::shared_future<Residents>;
 Heirs heirs_in(ino_t netns);
 
+// What the agent knows of a channel that it has been holding, as opposed to one that it has only found.
+struct Acquaintance {
+  Heirs heirs;
+  ino_t memfd;
+  PeersVm peers_vm;
+};
+
 // Ends the runs of some ends that `process` has in sealed slots of one channel, and takes the marks off their
-// sockets as far as the runs allow. If the process is ending, or has become another program and so lost the
-// channel's `memfd`, it sets channel::Desk::kDied and turns to any `heirs`. Returns the ends whose unread
-// bytes need another try.
+// sockets as far as the runs allow. If the process is ending or has become another program, it sets
+// channel::Desk::kDied and turns to any heirs. Returns the ends whose unread bytes need another try.
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
-                                 const Heirs& heirs = {}, ino_t memfd = 0);
+                                 const Acquaintance* known = nullptr);
 
 // The same for the ends of a process that is proved dead, in a channel that is being sealed. It serves each
 // socket that a forked relative holds, so that the connection goes on, and borrows no other.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "agent/channels/occupants.hpp"
+#include "agent/local/dead_peers.hpp"
 #include "agent/local/local.hpp"
 #include "agent/local/orphans.hpp"
 #include "agent/processes/keeper.hpp"
@@ -168,9 +169,13 @@ void Local::act(to_local::Recover& message) {
         const Occupants occupants = read_occupants(name, file->memory(), signer_);
         const int side = std::ranges::count(occupants[0], guest.task, &channel::Occupant::pid) != 0 ? 0 : 1;
         const bool is_first = counted.insert(memfd.inode).second;
-        if (!is_first && !has_unread_in_family(file->memory(), occupants, side, guest.task)) continue;
-        const Session* const session = absent_session_for(site, guest);
+        const std::vector<SlotEnd> ends = ends_of(guest.task, name, file->memory(), signer_);
+        if (!is_first && !has_unread_in_family(file->memory(), occupants, side, guest.task) &&
+            std::ranges::none_of(ends, is_owed_a_reset))
+          continue;
+        Session* const session = absent_session_for(site, guest);
         if (session == nullptr) continue;
+        draw_lost_resets(rota_.loop(), *session, file, ends, {});
         to_broker::FoundSealed sealed_channel{session->id(), name.id, file, side, {}};
         for (const int each : {0, 1}) {
           for (const channel::Occupant& one : occupants[each])

@@ -51,8 +51,8 @@ bool keep_heirs_out(int socket) {
 bool is_reset_a_fin(const SlotEnd& reader, const tcp_info& info) {
   const channel::End& writer = reader.peer();
   return reader.has_peer_died() && (reader.memory->header.state.load() & Header::kCrashed) == 0 &&
-         writer.run() != channel::Run::kNone && !writer.has_left() && writer.always_resets.load() == 0 &&
-         info.tcpi_probes == 0 && !channel::has_unread(reader.outgoing()) &&
+         writer.run() != channel::Run::kNone && !writer.has_left() && !writer.has_chosen_reset() &&
+         !writer.is_reset_in_doubt() && info.tcpi_probes == 0 && !channel::has_unread(reader.outgoing()) &&
          reader.outgoing().tcp_taken.load() ==
              static_cast<uint32_t>(info.tcpi_bytes_sent - info.tcpi_bytes_retrans);
 }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "agent/local/dead_peers.hpp"
 #include "agent/local/kinship.hpp"
 #include "agent/local/loans.hpp"
 #include "agent/local/local.hpp"
@@ -23,7 +24,7 @@ struct ChannelRecall {
   KeptSlots slots;
   std::vector<SlotEnd> writers;  // that are left
   std::shared_ptr<const Process> process;
-  Heirs heirs;
+  Acquaintance known;
   Clock::time_point awaits_death_until;
 
   // An ended VM's link may be gone, so a recall could take bytes from their reader and never deliver them.
@@ -44,9 +45,7 @@ void keep_recalling(asio::io_context& loop, const Errands& errands, std::shared_
                     Clock::duration pause) {
   errands.add([&loop, errands, work = std::move(work), pause] {
     const bool is_early = work->awaits_death();
-    if (!is_early)
-      work->writers =
-          recall_ends(*work->process, work->writers, Scope::kChannel, work->heirs, work->slots.inode());
+    if (!is_early) work->writers = recall_ends(*work->process, work->writers, Scope::kChannel, &work->known);
     if (work->writers.empty()) return;
     asio::post(loop, [&loop, errands, work, pause = is_early ? kBetweenLooksForDeath : pause] {
       const auto timer = std::make_shared<asio::steady_timer>(loop, pause);
@@ -314,13 +313,17 @@ void Local::act(to_local::BeginSeal& message, Session& session) {
   if (is_dead) message.slots.memory().desk(message.side, message.desk).state.fetch_or(channel::Desk::kDied);
   if (message.writers.empty()) return;
   if (!session.heirs.valid()) session.heirs = heirs_in(session.site().netns->inode);
-  auto work = std::make_shared<ChannelRecall>(ChannelRecall{
-      std::move(message.slots), std::move(message.writers), session.shared_process(), session.heirs,
-      message.has_vm_ended ? Clock::now() + kAwaitingDeath : Clock::time_point()});
+  if (!is_dead)
+    draw_lost_resets(rota_.loop(), session, message.slots.file(), message.writers, message.peers_vm);
+  const Acquaintance known{session.heirs, message.slots.file()->inode(), message.peers_vm};
+  auto work = std::make_shared<ChannelRecall>(
+      ChannelRecall{std::move(message.slots), std::move(message.writers), session.shared_process(), known,
+                    message.has_vm_ended ? Clock::now() + kAwaitingDeath : Clock::time_point()});
   if (!is_dead)
     return keep_recalling(rota_.loop(), session.site().errands, std::move(work),
                           std::chrono::milliseconds(1));
-  session.site().errands.add([work = std::move(work)] { recall_from_heirs(work->heirs, work->writers); });
+  session.site().errands.add(
+      [work = std::move(work)] { recall_from_heirs(work->known.heirs, work->writers); });
 }
 
 void Local::act(to_local::EndSeal& message) {

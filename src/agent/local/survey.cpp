@@ -85,17 +85,22 @@ Survey survey(Residents residents, uint32_t signer, const Errands& closings,
 }
 
 void map_unread(Survey& found, const std::unordered_set<ino_t>& adopted) {
-  const auto has_unread = [](channel::Channel& memory) {
-    return std::ranges::any_of(
-        std::span(memory.slots, channel::slots_ever_given(memory)),
-        [](const channel::Slot& slot) { return std::ranges::any_of(slot.ring, channel::has_unread); });
+  const auto has_stake = [](channel::Channel& memory) {
+    for (uint32_t slot = 0, slots = channel::slots_ever_given(memory); slot < slots; ++slot) {
+      for (const uint32_t side : {0U, 1U}) {
+        const bool is_owed_a_reset =
+            memory.end(slot, 1 - side).run() == channel::Run::kStranded && !memory.end(slot, side).has_left();
+        if (is_owed_a_reset || channel::has_unread(memory.slots[slot].ring[side])) return true;
+      }
+    }
+    return false;
   };
   for (FoundGuest& guest : found.guests) {
     for (FoundChannel& each : guest.channels) {
       const bool is_wanted = guest.files && !adopted.contains(each.memfd.inode) &&
                              each.name.layout_version == channel::kLayoutVersion;
       each.file = is_wanted ? try_to_map(Process(guest.task), each.memfd) : nullptr;
-      if (each.file && !has_unread(each.file->memory())) each.file = nullptr;
+      if (each.file && !has_stake(each.file->memory())) each.file = nullptr;
     }
   }
 }

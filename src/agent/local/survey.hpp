@@ -61,8 +61,8 @@ struct Survey {
 Survey survey(Residents residents, uint32_t signer, const Errands& closings,
               const std::shared_ptr<Share>& descriptors = nullptr);
 
-// After seal_orphans, and on the same errand. Only the channels that have unread bytes, and are not
-// `adopted`, then have a file.
+// After seal_orphans, and on the same errand. Only the channels that have unread bytes or a stranded run, and
+// are not `adopted`, then have a file.
 void map_unread(Survey& found, const std::unordered_set<ino_t>& adopted);
 // After seal_orphans, and on the same errand: tells each guest to look for seals and to call.
 void invite(const Survey& found);

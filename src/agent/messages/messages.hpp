@@ -154,6 +154,7 @@ struct BeginSeal {
   int side;
   uint32_t desk = 0;
   bool has_vm_ended = false;
+  PeersVm peers_vm{};
 };
 // Pages the processes, even if their sessions have ended since BeginSeal.
 struct EndSeal {

@@ -161,14 +161,12 @@ void load_linger(Socket& socket) {
   get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs);
   if (socket.slot.load() == nullptr) return;
   own_end(socket).always_resets.store(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
-  announce_heirs(socket);
 }
 
 void announce_heirs(Socket& socket) {
   if (socket.slot.load() == nullptr || !socket.holders.has_relatives()) return;
   channel::End& own = own_end(socket);
   if (!own.may_have_heir()) own.shared_inode.store(inode_of(socket.descriptor));
-  own.always_resets.replace(0, channel::End::kMayHaveHeir);
 }
 
 void seal_at_once(Socket& socket, channel::Slot& slot) {

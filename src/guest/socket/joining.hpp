@@ -18,7 +18,7 @@ void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
 void load_read_options(Socket& socket);  // those that bear on a read or an accept
 void load_write_options(Socket& socket);
 void load_linger(Socket& socket);  // outside a run
-// Tells the peer if a forked relative may hold the socket (channel::End::kMayHaveHeir).
+// Tells the peer if a forked relative may hold the socket (channel::End::shared_inode).
 void announce_heirs(Socket& socket);
 
 // Needs no lock, and cannot fail. The rings end when the notices are next handled.

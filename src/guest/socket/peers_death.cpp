@@ -45,15 +45,18 @@ bool has_peer_written_just_before_end(const Socket& socket) {
 // Of a killed peer. No heir gives up so soon after its last write. Otherwise only the agent can tell, and its
 // word follows the reset.
 bool may_have_chosen_reset(Socket& socket) {
-  const Atomic<uint8_t>& resets = peers_end(socket).always_resets;
-  if (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
-      has_peer_written_just_before_end(socket))
-    return false;
+  const channel::End& peers = peers_end(socket);
+  const auto awaits_agent = [&] {
+    return peers.may_have_heir() && peers.fate.load() == channel::Fate::kUnjudged &&
+           !socket.mapping->sealed();
+  };
+  if (peers.has_chosen_reset()) return true;
+  if (awaits_agent() && has_peer_written_just_before_end(socket)) return false;
   const channel::Desk& peer = socket.mapping->peer_in(socket.slot_index);
-  while (resets.load() == channel::End::kMayHaveHeir && !socket.mapping->sealed() &&
-         (peer.state.load() & channel::Desk::kCleared) == 0 && socket.mapping->nap_within_ration()) {
+  while (awaits_agent() && (peer.state.load() & channel::Desk::kCleared) == 0 &&
+         socket.mapping->nap_within_ration()) {
   }
-  return resets.load() != 0;
+  return peers.is_reset_in_doubt();
 }
 
 void end_rings_at_next_call(Socket& socket) {

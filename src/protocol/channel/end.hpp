@@ -43,14 +43,18 @@ struct RunWord {
   }
 };
 
+// What the agent has found of an end that died in a run. It stores this once, before it draws any reset.
+enum class Fate : uint8_t {
+  kUnjudged,
+  kKilled,   // its reset came with the death, or it had no heir and its VM has outlived it
+  kInDoubt,  // a reset may be an heir's, or come from the next run of a crashed VM
+};
+
 // A flag is set if it is not 0.
 struct End {
   // For `always_resets`. The kernel refuses to disconnect a socket that has its TLS layer, so a party that
   // must reset one can only send a FIN. It stores this first, and the peer's guest gives the error.
   static constexpr uint8_t kFinIsReset = 2;
-  // The same. A forked child may outlive the guest and reset the connection, and has no channel to say so in.
-  // The agent clears this if the reset comes with the guest's death, long before a child would give up.
-  static constexpr uint8_t kMayHaveHeir = 3;
   // The same. Its program has closed the socket, whose kernel had no room for the rest of the ring. The reset
   // stands for a FIN behind those bytes.
   static constexpr uint8_t kResetIsFin = 4;
@@ -75,13 +79,16 @@ struct End {
   // Guest, before a forked relative can hold the socket: its inode, by which the agent finds an heir. While
   // it is 0, the socket closes when the guest's process dies.
   Atomic<uint32_t> shared_inode;
+  Atomic<Fate> fate;
 
   [[nodiscard]] Run run() const { return RunWord{run_word.load()}.run(); }
   [[nodiscard]] bool has_left() const { return hold.load() == Hold::kLeft; }
   [[nodiscard]] bool may_have_heir() const { return shared_inode.load() != 0; }
-  [[nodiscard]] bool has_chosen_reset() const {
-    const uint8_t resets = always_resets.load();
-    return resets != 0 && resets != kMayHaveHeir;
+  [[nodiscard]] bool has_chosen_reset() const { return always_resets.load() != 0; }
+  // Of a dead end: whether its reset may be anything but the work of its death.
+  [[nodiscard]] bool is_reset_in_doubt() const {
+    const Fate found = fate.load();
+    return found != Fate::kKilled && (found != Fate::kUnjudged || may_have_heir());
   }
   // For the party whose turn it is by the table above.
   void set_run(Run next) { run_word.store(RunWord{run_word.load()}.then(next)); }

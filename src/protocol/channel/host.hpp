@@ -45,6 +45,7 @@ inline void reset_slot(const View& view, uint32_t slot) {
       flag->store_release(0);
     end.ended_at.store_release(0);
     end.shared_inode.store_release(0);
+    end.fate.store_release(Fate::kUnjudged);
     end.hold.store(Hold::kGranted);
   }
 }
