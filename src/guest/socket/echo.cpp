@@ -31,18 +31,16 @@ bool has_same_count(const Socket& socket) {
 // Of two threads that judge at once, the one that finds bytes missing has the last word.
 void judge_recall(Socket& socket, const channel::Ring& incoming) {
   const uint32_t consumed = incoming.consumed.load();
-  const uint32_t all = socket.flow.rerouting.taken_origin + incoming.tcp_taken.load() + unread_in(incoming);
+  const uint64_t all = socket.flow.rerouting.received_before_run.load() + unread_in(incoming);
   // Otherwise another thread has judged the ring, and passed it.
   if ((consumed & channel::Ring::kFrozen) == 0 || incoming.consumed.load() != consumed ||
       socket.flow.recalled.load() != Recalled::kAwaited)
     return;
   const uint64_t before = socket.flow.echo.load();
   tcp_info info{};
-  if (static_cast<uint32_t>(before >> kVerdictBits) == all ||
-      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
-    return;
-  const auto missing = static_cast<int32_t>(all - info.tcpi_bytes_received);
-  const uint64_t count = (info.tcpi_bytes_received + missing) << kVerdictBits;
+  if (before >> kVerdictBits == all || !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info)) return;
+  const auto missing = static_cast<int64_t>(all - info.tcpi_bytes_received);
+  const uint64_t count = all << kVerdictBits;
   if (missing > 0) return socket.flow.echo.store(count | kWasMissing);
   socket.flow.echo.replace(before, count | (missing == 0 && *channel::single_threaded != 0 ? kMayEcho : 0));
 }

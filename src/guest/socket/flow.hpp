@@ -28,6 +28,9 @@ struct Burst {
 
 // See rerouting.hpp.
 struct Rerouting {
+  // The kernel's counter when the reader last found nothing on TCP, and so before the ring's bytes. It is
+  // kept whole, since another holder may read gigabytes meanwhile.
+  Atomic<uint64_t> received_before_run;
   uint32_t taken_origin;  // the kernel's counter less the socket's count, as of learning that
   uint32_t sent_origin;
   channel::LastBytes last_taken;  // since then

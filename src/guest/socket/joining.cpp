@@ -107,6 +107,7 @@ void take_plain_options(Socket& socket, const wire::Ticket& ticket) {
 void take_counts(Socket& socket, const wire::Ticket& ticket) {
   Rerouting& rerouting = socket.flow.rerouting;
   rerouting.taken_origin = 0;
+  rerouting.received_before_run.store(0);
   rerouting.sent_origin = ticket.has_dialled;  // its SYN
   rerouting.last_taken = rerouting.last_sent = {};
   rerouting.has_sent_nothing = ticket.sent == 0;

@@ -18,13 +18,11 @@ uint32_t end_of_recall(const Socket& socket, const channel::Ring& ring) {
                                                         : ring.tcp_taken.load() + unread_in(ring);
 }
 
-uint32_t missing_after(uint32_t arrived, const Socket& socket, const channel::Ring& ring) {
-  const auto missing = static_cast<int32_t>(end_of_recall(socket, ring) - arrived);
-  return std::min<uint32_t>(std::max(missing, 0), unread_in(ring));
-}
-
+// Each read is followed by a look at this, so the counts are never far apart.
 uint32_t missing_by_own_reads(const Socket& socket, const channel::Ring& ring) {
-  return missing_after(__atomic_load_n(&socket.in.tcp.bytes, __ATOMIC_RELAXED), socket, ring);
+  const uint32_t taken = __atomic_load_n(&socket.in.tcp.bytes, __ATOMIC_RELAXED);
+  return std::clamp<int32_t>(static_cast<int32_t>(end_of_recall(socket, ring) - taken), 0,
+                             static_cast<int32_t>(unread_in(ring)));
 }
 
 // A restore, a disconnect and a refill each begin the kernel's count again. So this is asked after the count.
@@ -45,8 +43,8 @@ std::optional<uint32_t> missing_by_kernel(const Socket& socket, const channel::R
   if (!get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
       !has_first_count(socket, static_cast<TcpState>(info.tcpi_state)))
     return std::nullopt;
-  return std::min(most,
-                  missing_after(info.tcpi_bytes_received - socket.flow.rerouting.taken_origin, socket, ring));
+  const uint64_t all = socket.flow.rerouting.received_before_run.load() + unread_in(ring);
+  return std::min<uint64_t>(most, all - std::min<uint64_t>(all, info.tcpi_bytes_received));
 }
 
 const channel::Ring* frozen_ring(const Socket& socket) {

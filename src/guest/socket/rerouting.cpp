@@ -129,6 +129,7 @@ bool confirm_taken(Socket& socket) {
       has_bytes_or_end(socket.descriptor)) {
     return false;
   }
+  socket.flow.rerouting.received_before_run.store(info.tcpi_bytes_received);
   return tcp.is_confirmed = !is_in_map(socket.descriptor) || give_up_rings(socket);
 }
 
