@@ -27,6 +27,8 @@ const char* name_of(Promise promise);
 struct Limits {
   // From a VM's crash to its partner's error, less the time of the second faults that hold an error up.
   static constexpr Time kCrashToError = 2 * kSecond;
+  // From the end of a migration to an error that fell due during it.
+  static constexpr Time kResumption = 100 * kMillisecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition, or silence behind a queue, must not cost a connection.
@@ -97,6 +99,7 @@ class EndJudge {
   [[nodiscard]] bool separates(const Fault& fault) const;
   [[nodiscard]] bool holds_up_an_error(const Fault& fault) const;
   [[nodiscard]] Excuses second_faults(Interval during) const;
+  [[nodiscard]] Time last_chance_before(Time learned) const;
   [[nodiscard]] Time awake_and_reachable(Interval during) const;
   [[nodiscard]] bool drops_packets(const Fault& fault) const;
   [[nodiscard]] bool died_by(Time moment) const;

@@ -161,6 +161,17 @@ std::string EndJudge::describe_whole_wait() const {
   return fmt::format("  {}\n{}", text, describe_crash());
 }
 
+// No design can tell a frozen program. So an error that comes with the end of its VM's migration counts from
+// the start of that.
+Time EndJudge::last_chance_before(Time learned) const {
+  for (const Fault& fault : evidence_.timeline().faults) {
+    if (fault.kind == FaultKind::kMigration && fault.hits(end_.local.address) &&
+        fault.during.begin < learned && learned < fault.during.end + Limits::kResumption)
+      return fault.during.begin;
+  }
+  return learned;
+}
+
 void EndJudge::check_crash_report() {
   const Fault* crash = witness_.peer_death;
   const Time learned = witness_.last_alive(evidence_.timeline().finish);
@@ -168,7 +179,7 @@ void EndJudge::check_crash_report() {
   // A connection that was never accepted may have reached the VM's next life.
   if (witness_.peer == nullptr && end_.received.bytes == 0 && end_.established > crash->during.end) return;
   const Time asked = std::max({crash->at, end_.established, end_.awake});
-  const Time delay = std::max<Time>(awake_and_reachable({asked, learned}), 0);
+  const Time delay = std::max<Time>(awake_and_reachable({asked, last_chance_before(learned)}), 0);
   const bool reported = end_.failed == learned;
   if (reported) crash_to_error = delay;
   whole_wait = {asked, learned};
