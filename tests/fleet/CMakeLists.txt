@@ -37,6 +37,7 @@ set_quiet_links(fleet_crashes)
 add_pytest(fleet_following test_following.py TIMEOUT 400)
 set_quiet_links(fleet_following)
 add_pytest(fleet_networks test_networks.py TIMEOUT 400)
+set_quiet(fleet_networks)
 add_pytest(fleet_operations test_operations.py TIMEOUT 400 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(fleet_upgrade test_mixed_fleet.py TIMEOUT 1500
            ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/upgrade:${PROJECT_SOURCE_DIR}/tests/agent)
@@ -44,9 +45,10 @@ add_pytest(fleet_upgrade test_mixed_fleet.py TIMEOUT 1500
 add_test(NAME fleet_ipvs
          COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/tests/support/emulator.py
                  /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR}/test_ipvs.py)
-set_tests_properties(fleet_ipvs PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})
+set_tests_properties(fleet_ipvs PROPERTIES TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})
 # And it has one lock for all of sock_diag.
 add_test(NAME fleet_held_locks
          COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/tests/support/emulator.py
                  $<TARGET_FILE:fleet_test> --gtest_filter=HeldLocks.*)
-set_tests_properties(fleet_held_locks PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})
+set_tests_properties(fleet_held_locks PROPERTIES TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})
+give_own_cores(2 fleet_ipvs fleet_held_locks)

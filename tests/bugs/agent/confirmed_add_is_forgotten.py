@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """The state folder's disk stalls, `vm add` succeeds, and the supervisor is killed just afterwards. The next agent has
 never heard of the VM, although the state folder is there. So the VM's crash gives its partner no error. A named pipe in
 the place of each file's draft stands for the stall.

@@ -3,6 +3,7 @@
 # Fault: A dead host's partners get no error while an unknown machine sends from the address of one of its VMs.
 # Harm: lookalike
 # Rank: 61
+# Needs: quiet
 """A host with two VMs crashes. A machine that no agent knows takes one's address, and talks to the partner. That counts
 as a sign of the host's life, so the other VM's connection gets no error for as long as the talk lasts.
 

@@ -3,6 +3,7 @@
 # Fault: In a fleet of three, the error after a host's crash waits up to 11 s if the third host's agent is cut off.
 # Harm: lookalike
 # Rank: 58
+# Needs: quiet
 """Three hosts. The agent of the third is cut off, while its VM goes on talking to one on the first. The second host
 crashes. The partner's agent is well, but its error waits.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A VM crashes while its host's agent is frozen, and its connections are on rings. Its sockets reset on close, so they
 vanish with their program. The VM's next run then answers a partner's keepalive with a reset, which must not read as a
 killed program's end of file. A partner with no keepalive must get its error too, and `poll` must show it.

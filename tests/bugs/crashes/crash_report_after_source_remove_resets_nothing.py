@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """The orchestrator reports crashes itself. A VM departs, is removed from its host, and dies before `vm arrive`. The crash
 is reported to both hosts, and the partner waits for ever.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A VM without --pid crashes and its namespace is deleted. The agent is reloaded (or its worker dies)
 before the orchestrator's `vm remove --crashed`. That command then succeeds and does nothing, and the
 partners never get an error.

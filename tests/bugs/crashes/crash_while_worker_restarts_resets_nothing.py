@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A VM is frozen, and its --pid process is killed just as the agent's worker is replaced. The new worker finds
 the death, but silences only a VM whose end it saw. The orchestrator's `vm remove --crashed` succeeds and does
 nothing, since the VM has been removed by then. Its kernel answers the keepalives, so the partner gets no error.

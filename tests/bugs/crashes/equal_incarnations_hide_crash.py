@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """The orchestrator numbers each VM's runs from 1 (`--incarnation 1`), as `vm add --help` allows. A host
 crashes, and 0.3 s later a standby on another host takes the dead VM's floating address. Idle partners of
 the dead VM never get an error.

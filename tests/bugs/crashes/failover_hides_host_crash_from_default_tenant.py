@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A host dies, and a standby on another host takes its VM's address at once. A client with the default tenant never gets
 an error, since only the dead host could say whose its connection was.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A VM crashes while its host's agent is frozen, together with the supervisor. The partner on another host gets its
 error only when that agent runs again.
 

@@ -4,6 +4,7 @@
 # Harm: delay
 # Rank: 45
 # Why: Nothing is left of that end from which its host could make a reset.
+# Needs: quiet
 """A VM crashes on bytes that its program has not read, while its host's agent is frozen. Its kernel aborts the socket,
 and that reset goes nowhere. The partner gets its error only when the agent runs again.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A VM migrates, and its new host's agent reloads. It then crashes while both agents are frozen. No partner gets an error:
 not on rings, on another host, over IPv6, outside Nearwire, behind either kind of DNAT, or in the middle of a stream.
 Nor does the reader of a second VM, whose program goes on streaming after the end of its --pid.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """/run fills, and then another host announces VMs. That host crashes, and this one's worker is killed. The next worker has not
 heard of the last VM, so its partner waits. Release 0.4.0 had a copy in the supervisor's memory.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A program in the partner's VM holds a socket's lock, so the agent has to do without sock_diag there. Before Linux 6.9
 it has to in every VM of the host. The errors for a VM's crash and for a host's must still come in time.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """With `fleet.partition_ms` at 6000, a host crashes, and is back after 3 s with another port in `fleet.listen`. The
 others forget the old endpoint with its silence, and keep its VMs as running. No error ever comes.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A hung VM, whose kernel still answers, is reported with `vm remove --crashed`. A partner that keeps
 writing is normally reset after 1 s. If the partner's worker restarts within that second, it is never reset.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A pod's pause process dies, and the runtime reports the pod's end while its containers go on. Their connection must
 be kept while they answer, and must fail once their link goes. This has never been seen to go wrong.
 

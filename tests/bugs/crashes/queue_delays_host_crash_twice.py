@@ -3,6 +3,7 @@
 # Fault: After a host crashes, a network queue in front of the partner's host delays the error by twice the queue's depth.
 # Harm: lookalike
 # Rank: 26
+# Needs: quiet
 """A flow keeps a lossless queue of about 0.9 s in front of the partner's host. Another host crashes, and
 the error takes 1.3 s plus twice the queue's depth, which is also over 2 s after the dead host's last packet
 left the queue.

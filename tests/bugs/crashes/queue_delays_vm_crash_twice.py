@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A flow keeps a queue of about 0.9 s in front of the partner's host, and a VM that was talking crashes. Its last
 packets come long after its death, so the agent asks it, and waits for the queue once more.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """Host 1's agent is stopped while a VM starts on host 2, and host 2 then crashes. Host 3's agent runs and
 knows the VM, and normally tells host 1 on its return. If host 3's agent was reloaded in between, it still
 knows the VM but never passes it on, so the partner on host 1 never gets an error. docs/fleet.md admits this

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """Two VMs hang. A new run takes each one's name, in another namespace and with another address, and only then is the old
 run killed. Its partners, on its own host and on another, get no error. For the second VM the agent reloads in between.
 

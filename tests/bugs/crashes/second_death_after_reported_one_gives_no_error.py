@@ -3,6 +3,7 @@
 # Fault: A VM's partners get no error when it dies, if its `--pid` had ended earlier and it was not added again.
 # Harm: delay
 # Rank: 43
+# Needs: quiet
 """A VM's --pid ends, and a program that starts in it afterwards takes a connection. Then the VM really dies, with nothing left
 to report that. Its partner gets no error.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """Two VMs' --pid processes end while their agent is stopped, or with the argument `killed` or `frozen` is that. The
 programs of both live on, so their kernels answer. Nobody reports the first crash, and a next run has begun in that
 namespace, whose connection must be kept. The second VM's program began during the agent's absence, so only the

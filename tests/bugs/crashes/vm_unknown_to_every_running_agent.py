@@ -3,6 +3,7 @@
 # Fault: The partners of a dead host's VM get no error if no running agent has heard of that VM.
 # Harm: lookalike
 # Rank: 55
+# Needs: quiet
 """In a fleet of two, host 1's agent is stopped while a VM starts on host 2 and a program on host 1 connects
 to it. Host 2 crashes. When host 1's agent is back it finds host 2 silent, but the program never gets an
 error.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
+# Needs: quiet
 """A program under Nearwire waits in a blocking `connect` to a VM that crashes. It gets ECONNABORTED, which
 is promised only outside Nearwire, and which connect(2) does not list. A non-blocking connect gets
 ECONNRESET.

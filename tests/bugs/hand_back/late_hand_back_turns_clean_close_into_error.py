@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A socket is passed on after its peer has closed cleanly, and that peer's kernel has forgotten the connection.
 
 The hand-back's probe draws a reset, so the socket shows POLLERR and EPIPE, where TCP shows only its bytes and their

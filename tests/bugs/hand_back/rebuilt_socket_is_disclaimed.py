@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A connection has had a hand-back, and its VM then moves and has its new host's default tenant. The peer crashes, and its
 host denies the connection, since the rebuilt socket's counts of bytes began again.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A VM with a routing rule passes a socket on. Just then its peer closes cleanly, and is cut off for a while.
 
 The agent takes the FIN for no answer, and goes on probing. That draws a reset once the peer's kernel has forgotten the

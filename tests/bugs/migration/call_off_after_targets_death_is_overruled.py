@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A migration fails at its end: the target has had `vm arrive`, and its process dies. The migration is called off, and the
 VM runs on at the source. The target announces the death again, so the fleet has a living VM as dead, and its real crash
 gives a new connection no error.

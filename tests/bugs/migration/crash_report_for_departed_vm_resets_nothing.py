@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """A VM departs and is frozen for its migration, which fails for good. The orchestrator reports that with
 `vm remove --crashed`. A departed VM is not silenced, and its kernel still answers the keepalives, so the
 partner's blocked read gets no error.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A host is being evacuated. Its VMs have all departed and still run, and one of them dies. Its partner gets no error
 until its own `vm arrive`. Another is paused for the switch-over while its peer arrives unannounced, and must keep that
 connection.

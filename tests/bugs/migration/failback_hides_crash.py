@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A primary VM is paused for a second. A standby on another host takes its floating address and gives it
 back, with a `vm add` each time. The primary runs on, is registered with the address, and repeats its own
 `vm add`. When it crashes later, connections to the floating address never get an error.

@@ -3,6 +3,7 @@
 # Fault: If a VM dies in a migration while its partner is paused, the partner's error is late.
 # Harm: lookalike
 # Rank: 41
+# Needs: quiet
 """A VM dies in a migration while its partner's link is down, as in a pause. The error waits for that link.
 
 `control`: the link stays up.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A VM crashes after `vm depart`, and the orchestrator restarts it within 1.4 s. Its partners then get no
 error until the new VM has booted and answers a challenge with a reset. If it has a stateful firewall,
 connections that the old VM had opened never get one.

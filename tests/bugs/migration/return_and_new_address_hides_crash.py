@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A VM migrates away and back, and gains an address (`vm add`) within a minute of first leaving. At the end
 of that minute its host silently withdraws its old addresses from the fleet, while `vm list` still shows
 them. When the VM crashes later, its partners never get an error.

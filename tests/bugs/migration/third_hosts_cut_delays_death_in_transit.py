@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a move does to the agent's records and the kernel's connections, which needs no ring.
+# Needs: quiet
 """A VM dies in a migration, just after a third host's agent has been cut off. That host's VMs are still heard, which
 is taken for a queue that may hide the VM. Its partner's error waits until the host answers again.
 

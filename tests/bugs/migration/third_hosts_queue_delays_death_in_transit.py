@@ -3,6 +3,7 @@
 # Fault: If a VM dies in a migration, its partners' errors wait while any host of the fleet is behind a network queue.
 # Harm: lookalike
 # Rank: 42
+# Needs: quiet
 """A VM dies in a migration while a third host is behind a queue of 2 s. The error waits for that host's answer.
 
 `control`: the queue is empty.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
+# Needs: quiet
 """As firewall_before_restore_keeps_connection, but the new namespace has had one unrelated connection reset, over
 loopback. The connection must be kept.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
+# Needs: quiet
 """A server has accepted a Fast Open connection, whose client crashes before its last ACK gets through. The socket is
 still in SYN_RECV, where the agent does not look, so the server's read waits for a minute.
 

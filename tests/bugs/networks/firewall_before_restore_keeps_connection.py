@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
+# Needs: quiet
 """A dumped VM's new namespace is announced long before its socket is restored, and only its stateful firewall keeps it
 from resetting the connection. The partner migrates meanwhile, so its agent asks about that socket. The connection must
 be kept.

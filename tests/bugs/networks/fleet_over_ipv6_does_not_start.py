@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
+# Needs: quiet
 """An agent whose `fleet.listen` is an IPv6 address fails as it starts.
 
 `control`: the addresses are IPv4.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what the agent does for the kernel's connections on such a network, which needs no ring.
+# Needs: quiet
 """A connection to a VM's IPv6 link-local address never gets an error when that VM crashes. `vm add --help`
 says that the default addresses are "those of its links", and no document has an exception.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # Status: fixed
+# Needs: quiet
 """Two VMs of one host and tenant talk through a published port (DNAT and masquerade), and the agent puts
 the connection on rings. The client's VM crashes. The server's blocked reads never get an error, on rings or
 on TCP.

@@ -74,7 +74,7 @@ def warm_onto_rings(a, b):
         if PLAIN or a(data_segments) == before:
             warm(a, b, left)
             return PLAIN or call_witness()  # while the programs' own counts are there
-        time.sleep(0.1)
+        time.sleep(0.1 if left >= 25 else 2)
     raise NotSetUp(f"the connection did not reach rings:\n{nw('ss')}")
 
 
