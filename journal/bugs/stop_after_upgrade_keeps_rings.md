@@ -16,4 +16,4 @@ src/agent/daemon/worker.cpp takes that for a restart.
 
 **Cost.** The first restart after such an upgrade sends connections to TCP and back.
 
-**Test.** `tests/bugs/upgrades/stop_after_upgrade_keeps_rings.py`
+**Test.** Its script and its cure went when upgrades from a running 0.4.0 did.

@@ -5,7 +5,7 @@ import os
 import time
 
 import pytest
-from earlier import lab_of_release, release  # noqa: F401
+from earlier import begins_under, lab_of_release, release  # noqa: F401
 from harness import BUILD, wait_until
 from partners import PROMISE, Partner, act, fleets, serve
 from releases import install
@@ -71,6 +71,7 @@ def test_agents_of_both_releases_notice_the_crashes_of_hosts_of_both(old_fleet):
             partner.assert_failed(crashed)
 
 
+@begins_under("0.4.0", "0.5.0")
 def test_the_stored_records_open_whole(old_fleet):
     """No other agent runs meanwhile, so the new one has nothing but the old one's files."""
     lab = old_fleet

@@ -120,8 +120,8 @@ def test_an_upgrade_and_the_way_back_lose_nothing(way, package, folder):
 
         if way == "package":
             run("dpkg-deb", "--control", package, root / "control")
-            refused = machine.shell("! /control/preinst upgrade 0.3.0 2>&1")
-            assert "Install 0.4.0 first" in refused.stdout
+            refused = machine.shell("! /control/preinst upgrade 0.4.0 2>&1")
+            assert "Install 0.5.0 first" in refused.stdout
 
         if way == "source":
             machine.shell("nearwire agent drain")

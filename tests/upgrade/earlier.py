@@ -9,8 +9,8 @@ from releases import RELEASES, build_of, install
 
 @pytest.fixture(scope="module")
 def release(request):
-    """It is 0.4.0 unless `begins_under` names others."""
-    return build_of(RELEASES[getattr(request, "param", "0.4.0")])
+    """It is 0.5.0 unless `begins_under` names others."""
+    return build_of(RELEASES[getattr(request, "param", "0.5.0")])
 
 
 def begins_under(*versions):

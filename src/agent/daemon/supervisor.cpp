@@ -208,11 +208,7 @@ class Supervisor {
     _exit(EXIT_FAILURE);
   }
 
-  // A worker of release 0.4.0 heeds only SIGTERM. In later ones SIGINT prevails.
-  void stop_worker() const {
-    if (stop_signal_ == SIGINT) kill(worker_, SIGINT);
-    kill(worker_, SIGTERM);
-  }
+  void stop_worker() const { kill(worker_, stop_signal_ == SIGINT ? SIGINT : SIGTERM); }
 
   // Returns the worker's status once it has ended.
   int watch_worker() {
@@ -306,7 +302,7 @@ class Supervisor {
   Briefing briefing_;
   base::Descriptor lock_;
   base::Descriptor totals_ = file_of("");
-  base::Descriptor fleet_ = file_of("");  // only a worker of release 0.4.0 uses it
+  base::Descriptor fleet_ = file_of("");  // unused, but a worker of 0.5.0 counts on its place
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;

@@ -55,8 +55,7 @@ void make_room_for_descriptors() {
 class Worker {
  public:
   Worker(const Briefing& briefing, Succession succession, int totals_file, base::Descriptor control_socket)
-      : sigterm_is_restart_(briefing.passes_sigint),
-        invocation_(briefing.invocation),
+      : invocation_(briefing.invocation),
         succession_(std::move(succession)),
         metrics_(serve_metrics(succession_.configuration().metrics_address)),
         host_(loop_, briefing, succession_.configuration(), totals_file,
@@ -119,7 +118,7 @@ class Worker {
       if (is_ending_) return;
       await_signal();
       if (number == SIGHUP) return reload(nullptr);
-      if (number == SIGTERM && sigterm_is_restart_) return end_for_restart();
+      if (number == SIGTERM) return end_for_restart();
       end(false, false);
     });
   }
@@ -236,7 +235,6 @@ class Worker {
   bool is_ending_ = false;
   bool has_successor_ = false;
   bool needs_keeper_ = true;
-  bool sigterm_is_restart_;
   base::Descriptor legacy_;
   Invocation invocation_;
   Succession succession_;
@@ -250,14 +248,12 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  // The briefing, the totals, the folder's lock, a memfd for release 0.4.0, and the control socket, the
+  // The briefing, the totals, the folder's lock, an unused memfd, and the control socket, the
   // bells' namespace and the table if an earlier worker has left them.
   std::vector<base::Descriptor> files;
-  if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
+  if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 4) {
     base::fail("--worker is for the agent's own use");
   }
-  if (files.size() == 3)
-    base::fail("the supervisor is of release 0.2.0: restart the agent, which drops no connection");
   files.resize(7);
   std::ignore = ftruncate(files[3].get(), 0);  // that release would believe it after going back
   prctl(PR_SET_NAME, "nearwire");              // the supervisor may have named the program by a descriptor

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""The host goes back to 0.4.0 by a reload. A command that comes between the two workers, as the reload's own does,
+# Needs: release-0.5.0
+"""The host goes back to 0.5.0 by a reload. A command that comes between the two workers, as the reload's own does,
 waits at the supervisor's socket. The earlier release must answer it.
 
 Control: the same release is installed again.

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""The agent of 0.4.0 is stopped, and this release's is started, as when a pod is replaced. In between a VM's process
+# Needs: release-0.5.0
+"""The agent of 0.5.0 is stopped, and this release's is started, as when a pod is replaced. In between a VM's process
 ends, while its namespace and programs remain. Its partner must get an error, as it does after any other restart.
 
 `control`: the first agent is of this release too.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""After an upgrade from 0.4.0, that release's programs use TCP until they are restarted. `doctor` must name them, and
+# Needs: release-0.5.0
+"""After an upgrade from 0.5.0, that release's programs use TCP until they are restarted. `doctor` must name them, and
 no program that was started later.
 
 `control` starts all the programs after the upgrade.

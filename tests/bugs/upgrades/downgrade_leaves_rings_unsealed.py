@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""The host goes back to 0.4.0 (install, then reload). The earlier release must adopt or seal every
+# Needs: release-0.5.0
+"""The host goes back to 0.5.0 (install, then reload). The earlier release must adopt or seal every
 channel, so that `agent drain` ends the rings and `vm depart` works.
 
-Control: the agent is stopped by SIGINT, which seals, before 0.4.0 is installed, and started afterwards.
+Control: the agent is stopped by SIGINT, which seals, before 0.5.0 is installed, and started afterwards.
 """
 
 import signal

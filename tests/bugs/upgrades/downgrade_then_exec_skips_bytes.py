@@ -1,12 +1,12 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""The host goes back to 0.4.0 (install, then reload), as the changelog allows. A program that
+# Needs: release-0.5.0
+"""The host goes back to 0.5.0 (install, then reload), as the changelog allows. A program that
 was started under this release has unread ring bytes, and executes another program on its socket, as inetd or a
 shell does. The next program silently misses those bytes: it reads the later ones and then a clean end of
 file.
 
-Control: this release is installed again, in place of 0.4.0.
+Control: this release is installed again, in place of 0.5.0.
 """
 
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""Release 0.4.0 is installed over this one. While the agent is being replaced, a running program executes
+# Needs: release-0.5.0
+"""Release 0.5.0 is installed over this one. While the agent is being replaced, a running program executes
 another on unread ring bytes. That gets the earlier release's library, and reads ECONNRESET.
 
 `control` installs this release again.

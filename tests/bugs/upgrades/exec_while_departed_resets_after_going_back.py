@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""A program has ring bytes unread when its VM departs. Its host goes back to 0.4.0, and it then
+# Needs: release-0.5.0
+"""A program has ring bytes unread when its VM departs. Its host goes back to 0.5.0, and it then
 executes another program. That must get the bytes.
 
 `control` leaves the departure out.

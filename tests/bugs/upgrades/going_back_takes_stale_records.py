@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
+# Needs: release-0.5.0
 """The state folder's disk is full, so its copy of the records is out of date. A VM departs, and the host goes back to
-0.4.0 by a reload. That release must know of the departure, or it would put the VM on rings in mid-migration.
+0.5.0 by a reload. That release must know of the departure, or it would put the VM on rings in mid-migration.
 
 `control`: the disk has room.
 """

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""A host is upgraded from 0.4.0 as documented (install, then reload), so its supervisor is still the old one.
-The operator then writes settings that 0.4.0 refuses, and runs `nearwire agent reload`. The command must
+# Needs: release-0.5.0
+"""A host is upgraded from 0.5.0 as documented (install, then reload), so its supervisor is still the old one.
+The operator then writes settings that 0.5.0 refuses, and runs `nearwire agent reload`. The command must
 return, and the settings must be taken up.
 
 Control: the agent is restarted after the upgrade.
@@ -29,7 +29,7 @@ def case(rig):
     if CONTROL:
         host.stop(), host.start()
     print("the agent's version is", host.status()["version"])
-    host.config.write_text('restart_seconds = 7\nbudget = "auto"\n')
+    host.config.write_text('restart_seconds = 7\nbudget = "auto"\n[tcp]\nfirst_exchange = true\n')
     reload = host.ask("agent", "reload", check=False, timeout=30)
     settings = settings_of(host)
     came = settings["restart_seconds"], settings["budget"]

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks which agent runs after an upgrade.
-# Needs: release-0.4.0
-"""Upgrading the package from 0.4.0 on a host with the default configuration must upgrade the agent.
+# Needs: release-0.5.0
+"""Upgrading the package from 0.5.0 on a host with the default configuration must upgrade the agent.
 dpkg replaces the unedited /etc/nearwire/agent.toml with this release's, which has settings that the running
 agent lacks. If that refused the postinst's reload, every program that is then restarted would stay on TCP.
 This script does what dpkg and the postinst do: it replaces the programs and the file, and reloads.

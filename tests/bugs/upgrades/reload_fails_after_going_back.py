@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""After going back to 0.4.0, each further reload must take effect and report no failure.
+# Needs: release-0.5.0
+"""After going back to 0.5.0, each further reload must take effect and report no failure.
 
-Control: the agent starts as 0.4.0.
+Control: the agent starts as 0.5.0.
 """
 
 from rig.namespaces import CONTROL, NEARWIRE, OLD, install, main

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""The host goes back to 0.4.0 (install, then reload). Installing this release again and running
+# Needs: release-0.5.0
+"""The host goes back to 0.5.0 (install, then reload). Installing this release again and running
 `nearwire agent reload`, as the package does, must return, and bring the agent up to date.
 
-Control: this release is installed in place of 0.4.0.
+Control: this release is installed in place of 0.5.0.
 """
 
 import os

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: It checks what a change of the installation does to agents and programs, which needs no ring.
-# Needs: release-0.4.0
-"""The host goes back to 0.4.0, and is later upgraded again. Between the two, a running program of this release starts
+# Needs: release-0.5.0
+"""The host goes back to 0.5.0, and is later upgraded again. Between the two, a running program of this release starts
 a static service, which so gets the earlier loader. After the upgrade, a static program that the service executes must be the one
 that it asked for. A variable that one loader leaves behind can make the other run the service's own binary.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""After an upgrade from 0.4.0, a busy program of that release stays on TCP until it is restarted. `ss` must give
+# Needs: release-0.5.0
+"""After an upgrade from 0.5.0, a busy program of that release stays on TCP until it is restarted. `ss` must give
 `not_under_nearwire`, whose remedy says so, and not `little_traffic`.
 
 `control` starts the programs after the upgrade, and they get rings.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""After an upgrade, a process takes a socket with pidfd_getfd from a running program of 0.4.0 that has
+# Needs: release-0.5.0
+"""After an upgrade, a process takes a socket with pidfd_getfd from a running program of 0.5.0 that has
 saved bytes. The taker must get them or be refused, and
 the holder must then still have them. This was suspected of failing, and does not.
 

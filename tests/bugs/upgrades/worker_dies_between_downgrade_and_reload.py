@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
-# Needs: release-0.4.0
-"""Release 0.4.0 is installed over this one, and the worker is killed before the reload. Its channels must still
+# Needs: release-0.5.0
+"""Release 0.5.0 is installed over this one, and the worker is killed before the reload. Its channels must still
 end at `agent drain`, and `vm depart` must work.
 
 Control: the worker is not killed.
