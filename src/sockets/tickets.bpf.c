@@ -134,7 +134,7 @@ static __always_inline void enter(const struct Firsts* key, struct Entry entry) 
 }
 
 SEC("sockops")
-int nearwire_greet1(struct bpf_sock_ops* event) {
+int nearwire_greet2(struct bpf_sock_ops* event) {
   const __u32 has_dialled = event->op == BPF_SOCK_OPS_ACTIVE_ESTABLISHED_CB;
   const int is_new = has_dialled || event->op == BPF_SOCK_OPS_PASSIVE_ESTABLISHED_CB;
   if (!is_new && event->op != BPF_SOCK_OPS_STATE_CB) return 1;
@@ -238,7 +238,7 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
 
 // What the kernel has answered is in the buffer, and the rest of that is zero.
 SEC("cgroup/getsockopt")
-int nearwire_reply1(struct bpf_sockopt* call) {
+int nearwire_reply2(struct bpf_sockopt* call) {
   struct nearwire_ticket* ticket = call->optval;
   const void* end = call->optval_end;
   // A length of 0 leaves the kernel's answer alone. Otherwise one that is longer than the buffer would fail,

@@ -66,7 +66,7 @@ void attach_tickets(const std::filesystem::path& cgroup) {
   libbpf_set_print(nullptr);
   const base::Skeleton<tickets_bpf> programs(tickets_bpf::open());
   if (!programs) base::fail_errno("cannot open the programs for tickets");
-  const std::array both{programs->progs.nearwire_greet1, programs->progs.nearwire_reply1};
+  const std::array both{programs->progs.nearwire_greet2, programs->progs.nearwire_reply2};
   const auto is_attached = [&] {
     return find_attached(folder.get(), BPF_CGROUP_GETSOCKOPT).contains(bpf_program__name(both.back()));
   };

@@ -39,7 +39,7 @@ def test_ipvs(one_lab):
 
 def test_agents_share_one_pair_of_programs(one_lab):
     one_lab.cli("agent", "reload", "--state-dir", one_lab.state_folder("host0"))
-    assert programs_on(cgroup_of(one_lab)) == ["nearwire_greet1", "nearwire_reply1"]
+    assert programs_on(cgroup_of(one_lab)) == ["nearwire_greet2", "nearwire_reply2"]
 
 
 def test_beside_another_program(lab, folder):
@@ -67,5 +67,5 @@ def test_the_commands_detach_and_attach(lab):
     assert "has no programs for tickets" in lab.cli("doctor", check=False).stdout
     for _ in range(2):
         lab.cli("tickets", "attach", *where)
-    assert programs_on(cgroup_of(lab)) == ["nearwire_greet1", "nearwire_reply1"]
+    assert programs_on(cgroup_of(lab)) == ["nearwire_greet2", "nearwire_reply2"]
     lab.run("vm0", PYTHON, CASES, "direct", plain=True)

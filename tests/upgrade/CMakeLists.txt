@@ -18,3 +18,4 @@ set_target_properties(upgrade_later_release PROPERTIES LIBRARY_OUTPUT_DIRECTORY 
 target_include_directories(upgrade_later_release PRIVATE ${PROJECT_SOURCE_DIR}/src)
 add_pytest(upgrade_later test_later_release.py
            ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent LATER_RELEASE=$<TARGET_FILE:upgrade_later_release>)
+add_pytest(upgrade.versions test_versions.py)

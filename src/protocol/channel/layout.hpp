@@ -16,7 +16,7 @@
 namespace nearwire::channel {
 
 // Raising this ends every running program's rings at the upgrade. Use Channel::features wherever that serves.
-inline constexpr uint32_t kLayoutVersion = 7;
+inline constexpr uint32_t kLayoutVersion = 8;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";

@@ -38,7 +38,7 @@ namespace nearwire::wire {
 
 // Raising this sends every running program to TCP at the upgrade. Do so only for a change that the rules
 // above cannot express.
-inline constexpr uint32_t kVersion = 7;
+inline constexpr uint32_t kVersion = 8;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
