@@ -110,7 +110,7 @@ nearwire tenant unset container/db
 If it differs from what you have set for the VM's name, it ends that declaration. A checkpoint carries the container's declaration, and replaces an earlier one on the host that restores it.
 
 An agent with the default state folder keeps the declarations in `/var/lib/nearwire/tenants.json`. It logs `tenants_not_saved` if it cannot write that file, and refuses to start after a reboot if the file is damaged.
-Any other agent keeps them in its `state.json`, so put its state folder on a disk. Of those that `vm add` has left for VMs that no longer run, it keeps the latest 2,048.
+Any other agent has that file in its state folder, so put its state folder on a disk. Of those that `vm add` has left for VMs that no longer run, it keeps the latest 2,048.
 
 ### A VM whose tenant is unknown
 

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
 #include "cli/table.hpp"
+#include "cli/warning.hpp"
 #include "control/client.hpp"
 #include "control/places.hpp"
 
@@ -49,7 +50,8 @@ void check_spelling(const std::string& subject) {
 
 void set_tenant(const Options& options) {
   check_spelling(options.subject);
-  options.agent().call("set_tenant", {{"subject", options.subject}, {"tenant", options.tenant}});
+  show_warning(
+      options.agent().call("set_tenant", {{"subject", options.subject}, {"tenant", options.tenant}}));
 }
 
 void unset_tenant(const Options& options) {

@@ -6,6 +6,7 @@
 #include "cli/far_agent.hpp"
 #include "cli/qemu_moves.hpp"
 #include "cli/table.hpp"
+#include "cli/warning.hpp"
 #include "control/checkpoint.hpp"
 #include "control/client.hpp"
 #include "control/status.hpp"
@@ -139,11 +140,6 @@ void depart_vm(const Options& options) {
   }
 }
 
-void show_warning(const json& answer) {
-  if (const std::string warning = answer.is_object() ? answer.value("warning", "") : ""; !warning.empty())
-    fmt::print(stderr, "nearwire: warning: {}\n", warning);
-}
-
 void arrive_vm(const Options& options, json request) {
   if (!options.images.empty()) {
     const auto saved = control::Checkpoint::read(options.images);
@@ -152,7 +148,7 @@ void arrive_vm(const Options& options, json request) {
     if (options.vm.incarnation == 0) request["incarnation"] = saved->incarnation;
     request["had_no_tenant"] = saved->tenant.empty();
     if (saved->has_tenant && request.value("keeps_tenant", false))
-      request.update({{"tenant", saved->tenant}, {"keeps_tenant", false}});
+      request.update({{"tenant", saved->tenant}, {"keeps_tenant", false}, {"tenant_is_checkpoints", true}});
   }
   show_warning(options.agent().call("arrive", request));
 }

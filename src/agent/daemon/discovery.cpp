@@ -32,12 +32,11 @@ base::Descriptor subscribe_to_addresses() {
 
 // The folder's own events come too early: `ip netns add` makes the file first, and mounts on it afterwards.
 Discovery::Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder,
-                     std::string tenant, std::set<uint64_t>& crashed, IsSpokenFor is_spoken_for)
+                     std::set<uint64_t>& crashed, TenantFor tenant_for)
     : registry_(registry),
       folder_(std::move(folder)),
-      tenant_(std::move(tenant)),
       crashed_(crashed),
-      is_spoken_for_(std::move(is_spoken_for)),
+      tenant_for_(std::move(tenant_for)),
       mounts_(loop, base::open_file("/proc/self/mountinfo", O_RDONLY).release()) {
   await_mounts();
   reconcile();
@@ -89,11 +88,12 @@ void Discovery::reconcile() {
 void Discovery::follow(const std::string& name) try {
   const Netns netns(folder_ / name);
   base::Descriptor events = base::in_netns(netns.descriptor.get(), subscribe_to_addresses);
-  const bool is_known =
-      is_spoken_for_(name, netns.cookie) || std::ranges::any_of(registry_.members(), [&](const auto& member) {
-        return member.first == name || member.second->netns_cookie == netns.cookie;
-      });
-  control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()), tenant_};
+  const std::optional<std::string> tenant = tenant_for_(name, netns.cookie);
+  const bool is_known = !tenant || std::ranges::any_of(registry_.members(), [&](const auto& member) {
+    return member.first == name || member.second->netns_cookie == netns.cookie;
+  });
+  control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()),
+                       tenant.value_or("")};
   const bool runs_elsewhere = !is_known && crashed_.contains(netns.cookie) && registry_.has_owner(spec);
   if (!runs_elsewhere) crashed_.erase(netns.cookie);
   if (!is_known && !runs_elsewhere) {
@@ -145,7 +145,8 @@ void Discovery::await_connection(const std::string& name, std::optional<int64_t>
   sockets::Counters of = sockets::counters_of_netns(netns.descriptor.get());
   const int64_t now = of["TcpActiveOpens"] + of["TcpPassiveOpens"];
   if (now != made.value_or(now) &&
-      !registry_.has_owner({name, "", sockets::addresses_of_netns(netns.descriptor.get()), tenant_})) {
+      !registry_.has_owner({name, "", sockets::addresses_of_netns(netns.descriptor.get()),
+                            tenant_for_(name, netns.cookie).value_or("")})) {
     followed_.erase(name);
     return follow(name);
   }

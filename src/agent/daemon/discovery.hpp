@@ -12,12 +12,12 @@ namespace nearwire::agent {
 // and follows both by the kernel's events. A namespace or name that is registered by command is left alone.
 class Discovery {
  public:
-  using IsSpokenFor = std::function<bool(const std::string& name, uint64_t netns_cookie)>;
+  using TenantFor = std::function<std::optional<std::string>(const std::string& name, uint64_t netns_cookie)>;
 
   // `crashed` is for the caller to store, and has the cookies of the namespaces whose VMs were removed.
-  // `is_spoken_for` tells whether a namespace that has no VM is to be left alone too.
-  Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant,
-            std::set<uint64_t>& crashed, IsSpokenFor is_spoken_for);
+  // `tenant_for` gives nothing for a namespace that is to be left alone although it has no VM.
+  Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder,
+            std::set<uint64_t>& crashed, TenantFor tenant_for);
 
   // Call it before a VM is removed by command. No later worker discovers its namespace while another VM has
   // its addresses.
@@ -47,9 +47,8 @@ class Discovery {
 
   Registry& registry_;
   std::filesystem::path folder_;
-  std::string tenant_;
   std::set<uint64_t>& crashed_;
-  IsSpokenFor is_spoken_for_;
+  TenantFor tenant_for_;
   asio::posix::stream_descriptor mounts_;
   std::map<std::string, Followed> followed_;
 };

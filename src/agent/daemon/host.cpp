@@ -377,8 +377,12 @@ void Host::answer(const std::string& line, bool awaited, const Server::Reply& re
     if ((is_report || command == "depart") && !awaited) return;
     if (!is_report && command != "add") ++commands_;
     if (is_report || command == "reload") return begin(request, reply);
-    begin(request,
-          [this, reply](std::string text) { store_.when_stored(std::bind(reply, std::move(text))); });
+    const bool only_declares = command == "set_tenant" || command == "unset_tenant";
+    begin(request, [=, this](const std::string& text) {
+      store_.when_stored(only_declares, [=](const std::string& failure) {
+        reply(failure.empty() ? text : with_unsaved_declaration(text, failure, only_declares));
+      });
+    });
   } catch (const std::exception&) {
     reply(answer_with([]() -> json { throw; }));
   }

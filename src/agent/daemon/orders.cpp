@@ -48,11 +48,14 @@ Orders::Orders(RecordTable& table, const Registry& registry, Tenants& tenants, c
   table_.put("has_orders", true);
 }
 
-void Orders::note(const VmRecord& vm, bool names_tenant) {
+void Orders::note(const VmRecord& vm, bool names_tenant, bool is_declared) {
   // A VM that is no container may have taken its tenant over from discovery.
   const bool had_tenant =
       with_tenant(vm.netns_cookie) != nullptr || (vm.enrolments.empty() && !vm.spec.tenant.empty());
   Order order{vm.netns_cookie, vm.spec.netns, vm.spec.name, names_tenant || had_tenant, vm.spec.tenant};
+  const Order* const earlier = with_tenant(vm.netns_cookie);
+  order.is_inherited = vm.enrolments.empty() &&
+                       (is_declared || (!names_tenant && earlier != nullptr && earlier->is_inherited));
   Names automatic = vm.spec.addresses;
   if (!vm.enrolments.empty()) {
     order.holders = holders_of(vm.enrolments);
@@ -69,6 +72,41 @@ void Orders::note(const VmRecord& vm, bool names_tenant) {
     order.awaited = without(order.added, present_in(vm.spec.netns));
   put(order);
   forget_ended();
+}
+
+void Orders::unset(const std::string& subject) {
+  const auto is_declared = [this](const Vm& vm) {
+    control::VmSpec own = vm.spec;
+    own.tenant = vm.enrolments[0].vm.tenant;
+    return tenants_.tenant_of(own, vm.enrolments).has_value();
+  };
+  std::vector<const Vm*> heirs;
+  for (const auto& [name, vm] : registry_.members()) {
+    const Order* const order = with_tenant(vm->netns_cookie);
+    if (order != nullptr && order->is_inherited && !vm->enrolments.empty() && is_declared(*vm))
+      heirs.push_back(&*vm);
+  }
+  tenants_.unset(subject);
+  for (const Vm* const vm : heirs) {
+    if (is_declared(*vm)) continue;
+    Order order = orders_.at(vm->netns_cookie);
+    order.tenant = vm->enrolments[0].vm.tenant;
+    put(order);
+  }
+}
+
+// A `vm remove` ends the name's declaration, and the same namespace is then no stranger.
+void Orders::renew(const control::VmSpec& vm, uint64_t netns_cookie) {
+  const Order* const order = with_tenant(netns_cookie);
+  if (order == nullptr || !order->holders.empty()) return;
+  const std::optional<std::string> today = tenants_.tenant_of(vm, {});
+  if (today ? !fleet::is_unknown_tenant(*today) &&
+                  (order->is_inherited || fleet::is_unknown_tenant(order->tenant))
+            : order->is_inherited) {
+    Order rest = *order;
+    rest.has_tenant = false;
+    put(rest);
+  }
 }
 
 void Orders::complete_conversion(const VmRecord& vm) {

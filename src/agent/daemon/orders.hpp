@@ -13,7 +13,11 @@ class Orders {
   Orders(RecordTable& table, const Registry& registry, Tenants& tenants, const Records& stored);
 
   // After an operator has added the VM. `names_tenant` is false if the tenant was only kept.
-  void note(const VmRecord& vm, bool names_tenant);
+  void note(const VmRecord& vm, bool names_tenant, bool is_declared = false);
+  // Takes a declaration back. A container that had its tenant from that gets its own when it is next amended.
+  void unset(const std::string& subject);
+  // Before the next run of a VM that is no container: what it had by a declaration yields to today's.
+  void renew(const control::VmSpec& vm, uint64_t netns_cookie);
   // After the files have given the VM its enrolments. Release 0.4.0 dropped those at an operator's `add`, so
   // only now can its containers' tenant be declared.
   void complete_conversion(const VmRecord& vm);

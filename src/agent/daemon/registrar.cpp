@@ -1,5 +1,6 @@
 #include "agent/daemon/registrar.hpp"
 
+#include "agent/daemon/subjects.hpp"
 #include "agent/fleet/tenant_names.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -38,6 +39,21 @@ json warning_about(const std::string& name, const std::string& tenant) {
                                   name)}};
 }
 
+bool is_next_run(const control::VmSpec& vm, const control::VmSpec& earlier) {
+  return vm.name == earlier.name &&
+         (vm.incarnation != 0 ? vm.incarnation > earlier.incarnation
+                              : vm.pid != 0 && earlier.pid != 0 && vm.pid != earlier.pid);
+}
+
+json warning_about_kind(const std::string& subject, const Registry& registry) {
+  const std::string name = subject.substr(subject.find('/') + 1);
+  const Vm* const vm = registry.named(name);
+  if (vm == nullptr || subject != (vm->enrolments.empty() ? subject::kContainer : subject::kVm) + name)
+    return json::object();
+  return {{"warning", fmt::format("{} does not name the {} that runs here: that is {}{}", subject, name,
+                                  vm->enrolments.empty() ? subject::kVm : subject::kContainer, name)}};
+}
+
 }  // namespace
 
 Registrar::Registrar(asio::io_context& loop, std::filesystem::path state_folder, const Settings& settings,
@@ -62,7 +78,8 @@ void Registrar::recover() {
     for (const VmRecord& vm : std::exchange(records_.vms, {})) {
       // Discovery would find a departed VM again, as a present one.
       if (!vm.discovered || vm.departed) continue;
-      if (!settings_.discovery_enabled || vm.spec.tenant != settings_.discovery_tenant)
+      if (!settings_.discovery_enabled ||
+          (vm.spec.tenant != settings_.discovery_tenant && vm.spec.tenant != tenants_.tenant_of(vm.spec, {})))
         registry_.remove(vm.spec.name);
     }
   });
@@ -101,11 +118,14 @@ void Registrar::note_leave(bool on, bool for_removal) {
   }
 }
 
-bool Registrar::is_spoken_for(const std::string& name, uint64_t netns_cookie) const {
+std::optional<std::string> Registrar::tenant_for_discovery(const std::string& name,
+                                                           uint64_t netns_cookie) const {
   const std::string& usual = settings_.discovery_tenant;
-  if (const Order* const order = orders_.with_tenant(netns_cookie)) return order->tenant != usual;
-  return tenants_.tenant_of({name, "", {}, usual}, {}).value_or(usual) != usual ||
-         !containers_.without_vm(netns_cookie).empty();
+  if (const Order* const order = orders_.with_tenant(netns_cookie))
+    return order->tenant == usual ? std::optional(usual) : std::nullopt;
+  const std::string tenant = tenants_.tenant_of({name, "", {}, usual}, {}).value_or(usual);
+  if (fleet::is_unknown_tenant(tenant) || !containers_.without_vm(netns_cookie).empty()) return std::nullopt;
+  return tenant;
 }
 
 void Registrar::find_vms() {
@@ -115,8 +135,8 @@ void Registrar::find_vms() {
   admit_waiting_containers();
   if (settings_.discovery_enabled && !discovery_)
     discovery_.emplace(
-        loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant, records_.crashed_namespaces,
-        [this](const std::string& name, uint64_t cookie) { return is_spoken_for(name, cookie); });
+        loop_, registry_, settings_.discovery_folder, records_.crashed_namespaces,
+        [this](const std::string& name, uint64_t cookie) { return tenant_for_discovery(name, cookie); });
 }
 
 void Registrar::leave(bool on, bool for_removal) {
@@ -184,8 +204,9 @@ std::optional<json> Registrar::carry_out(const std::string& command, const json&
   if (command == "tenants") return json(tenants_.all());
   if (command == "set_tenant") {
     tenants_.set(request.at("subject"), request.at("tenant"));
+    return warning_about_kind(request.at("subject"), registry_);
   } else if (command == "unset_tenant") {
-    tenants_.unset(request.at("subject"));
+    orders_.unset(request.at("subject"));
   } else if (command == "remove") {
     remove(request);
   } else if (command != "note_choice") {  // which `prepare` does for every command
@@ -260,6 +281,9 @@ json Registrar::add(const json& request, Registry::Entrance entrance) {
   const Enrolments inhabitants = enrolments.empty() ? containers_.without_vm(cookie) : enrolments;
 
   const bool names_tenant = !request.value("keeps_tenant", !request.contains("tenant"));
+  const bool starts = !is_automatic && inhabitants.empty() && entrance == Registry::Entrance::kAdded &&
+                      (earlier == nullptr || (earlier->is_here() && is_next_run(spec, earlier->spec)));
+  if (starts && !names_tenant) orders_.renew(spec, cookie);
   const Order* const order = orders_.with_tenant(cookie);
   const bool is_ordered =
       order != nullptr && (is_automatic || !order->holders.empty() || order->name == spec.name);
@@ -267,14 +291,21 @@ json Registrar::add(const json& request, Registry::Entrance entrance) {
   if (!names_tenant) {
     if (!inhabitants.empty()) spec.tenant = inhabitants[0].vm.tenant;
     if (is_ordered) spec.tenant = order->tenant;
-    if (earlier != nullptr) spec.tenant = earlier->spec.tenant;
-    if (!is_ordered && (earlier == nullptr || earlier->discovered)) {
+    if (earlier != nullptr && (!starts || earlier->discovered)) spec.tenant = earlier->spec.tenant;
+    if (!is_ordered && (earlier == nullptr || earlier->discovered || starts)) {
       declared = entrance == Registry::Entrance::kArrived
                      ? tenant_of_arrival(spec, inhabitants, request.value("had_no_tenant", false))
                      : tenants_.tenant_of(spec, inhabitants);
+      // The namespace has had a tenant under another name.
+      if (!declared && starts && order != nullptr && order->tenant != spec.tenant)
+        declared = fleet::unknown_tenant(fleet::key_of_tenant(order->tenant));
     }
-    spec.tenant = declared.value_or(spec.tenant);
+  } else if (request.value("tenant_is_checkpoints", false) && inhabitants.empty()) {
+    const std::optional<std::string> here = tenants_.tenant_of(spec, {});
+    if (here && !fleet::is_unknown_tenant(*here) && *here != spec.tenant)
+      declared = fleet::unknown_tenant(fleet::key_of_tenant(spec.tenant));
   }
+  spec.tenant = declared.value_or(spec.tenant);
 
   if (is_containers) {
     orders_.amend(spec, cookie, enrolments);
@@ -304,8 +335,9 @@ json Registrar::add(const json& request, Registry::Entrance entrance) {
   // A container's own choice ends with it, as an order would not.
   const bool keeps_choice = !names_tenant && enrolments.empty() && !inhabitants.empty() &&
                             inhabitants[0].vm.tenant == spec.tenant && order == nullptr;
-  if (!is_automatic && !keeps_choice) orders_.note(added.record(), names_tenant || declared);
-  if (!is_automatic && names_tenant) tenants_.declare(added.spec, inhabitants);
+  if (!is_automatic && !keeps_choice)
+    orders_.note(added.record(), names_tenant || declared, declared && !fleet::is_unknown_tenant(*declared));
+  if (!is_automatic && names_tenant && !declared) tenants_.declare(added.spec, inhabitants);
   save_();
   json answer = warning_about(spec.name, declared.value_or(""));
   answer["incarnation"] = added.spec.incarnation;

@@ -45,7 +45,8 @@ class Registrar {
                                                              bool had_none) const;
   nlohmann::json note_enrolments(const nlohmann::json& request);
   void remove(const nlohmann::json& request);
-  [[nodiscard]] bool is_spoken_for(const std::string& name, uint64_t netns_cookie) const;
+  [[nodiscard]] std::optional<std::string> tenant_for_discovery(const std::string& name,
+                                                                uint64_t netns_cookie) const;
   void note_leave(bool on, bool for_removal);
   void return_from_removal();
 

@@ -46,6 +46,14 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"error", error.what()}});
 }
 
+std::string with_unsaved_declaration(const std::string& answer, const std::string& failure, bool is_error) {
+  json whole = json::parse(answer);
+  if (!whole.value("result", json()).is_object()) return answer;
+  const std::string complaint = "the change of tenants holds now, but a reboot may undo it: " + failure;
+  whole["result"]["warning"] = complaint;
+  return text_of(is_error ? json{{"error", complaint}} : whole);
+}
+
 Respond adding(const json& more, Respond respond) {
   return [more = more.get<json::object_t>(), respond = std::move(respond)](const auto& result) {
     respond([&] {

@@ -17,6 +17,8 @@ void check_range(const nlohmann::json& request, const char* key, uint64_t most);
 
 std::string text_of(const nlohmann::json& document);
 std::string answer_with(const std::function<nlohmann::json()>& result);
+// The same answer as an error, or with a warning if the command has done more than to declare.
+std::string with_unsaved_declaration(const std::string& answer, const std::string& failure, bool is_error);
 // Adds the fields of `more` to the result.
 Respond adding(const nlohmann::json& more, Respond respond);
 

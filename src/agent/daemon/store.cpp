@@ -33,6 +33,7 @@ constexpr std::array kFleetsFiles{"fleet.records", "fleet.recent", "fleet.depart
                                   "fleet.pulse"};
 constexpr mode_t kPrivate = S_IRUSR | S_IWUSR;
 constexpr std::chrono::milliseconds kLongestExport{500};  // on a disk that has not stalled
+constexpr std::chrono::milliseconds kLongestSync{4000};   // within a command's own patience
 
 int64_t steady_now() {
   return std::chrono::steady_clock::now().time_since_epoch().count();
@@ -187,12 +188,14 @@ Store::Store(asio::io_context& loop, const Briefing& briefing, int totals_file,
       forgotten_(briefing.records.empty() ? remove_if_disowned(folder_) : Records()),
       lock_(open_store(folder_)),
       records_(with_lost_rows(folder_ / kRecordsName, briefing.table)),
+      tenants_file_(loop, state_folder_, records_),
       opened_(steady_now()),
       export_pause_(loop),
       stall_(loop),
       disk_(loop) {
   take_over(briefing);
-  if (records_.table().rows().empty()) recall_tenants(briefing.records.empty());
+  records_.table().rows().empty() ? recall_tenants(briefing.records.empty()) : tenants_file_.merge_changes();
+  tenants_file_.save();
   records_.put("opened", opened_);
   if (!records_.table().rows().contains("lease_key")) records_.put("lease_key", LeaseSigner::make_key());
   if (lseek(totals_file, 0, SEEK_END) == 0) {
@@ -234,13 +237,12 @@ void Store::take_over(const Briefing& briefing) {
   records_.replace(*records);
 }
 
-// Nothing else outlasts a reboot.
+// Nothing else outlasts a reboot. In a state folder of its own, an earlier release had them only in the
+// document.
 void Store::recall_tenants(bool has_new_supervisor) {
-  std::vector<Declaration> tenants = tenants_file_.read();
-  if (tenants.empty() && has_new_supervisor) tenants = declarations_in_document(state_folder_);
-  base::Table::Rows rows;
-  for (const Declaration& each : tenants) rows[RecordTable::key_of(each)] = json(each).dump();
-  if (!rows.empty()) records_.table().replace(std::move(rows));
+  if (tenants_file_.load() || !has_new_supervisor) return;
+  for (const Declaration& each : declarations_in_document(state_folder_))
+    records_.put(RecordTable::key_of(each), each);
 }
 
 // Unless somebody waits for it, it takes a twentieth of a core at most, however many VMs there are.
@@ -285,8 +287,15 @@ void Store::begin_export() {
   });
 }
 
-void Store::when_stored(std::function<void()> done) {
-  tenants_file_.save(records_.table().rows());
+void Store::when_stored(bool only_declares, TenantsFile::Outcome done) {
+  if (!only_declares && !tenants_file_.has_news()) return when_exported(std::bind(std::move(done), ""));
+  tenants_file_.save(only_declares ? kLongestSync : kLongestExport,
+                     [this, done = std::move(done)](const std::string& failure) {
+                       when_exported(std::bind(done, failure));
+                     });
+}
+
+void Store::when_exported(std::function<void()> done) {
   const uint64_t version = records_.table().version();
   if (!is_worth_waiting_ || (exported_ == version && !is_exporting_)) return done();
   waiting_.emplace(version, std::move(done));
@@ -327,7 +336,7 @@ void Store::repair() {
     }
   }
   records_.table().repair();
-  tenants_file_.save(records_.table().rows());
+  tenants_file_.save();
   export_changes();
   if (*is_unpublished_ && disk_.await_idle({})) publish();
 }
@@ -350,9 +359,9 @@ json Store::close(bool is_last) {
       base::replace_file(state / kTotalsFileName, {base::read_file(store / kTotalsFileName)}, kPrivate);
     });
   }
-  tenants_file_.save(records_.table().rows());
+  tenants_file_.save();
   disk_.await_idle(std::chrono::milliseconds(is_last ? 500 : 100));
-  if (is_last) tenants_file_.await_saving(kLongestExport);
+  tenants_file_.await_saving(is_last ? kLongestExport : std::chrono::milliseconds());
   end_waits();
   return document;
 }

@@ -38,7 +38,9 @@ class Store {
   void export_changes();
   // Calls `done` once the records are safe for an agent that has only the state folder. So it waits for the
   // export if that folder is on another mount than the store, unless its disk has stalled or fails.
-  void when_stored(std::function<void()> done);
+  // It first waits for any new declaration to be synced, and passes on why that has failed. That wait is
+  // longer for a command that `only_declares`.
+  void when_stored(bool only_declares, TenantsFile::Outcome done);
   // Tries again whatever has failed. Call it now and then.
   void repair();
   // Stores what has changed in the totals, for the next supervisor.
@@ -50,6 +52,7 @@ class Store {
  private:
   void take_over(const Briefing& briefing);
   void recall_tenants(bool has_new_supervisor);
+  void when_exported(std::function<void()> done);
   void begin_export();
   void end_waits(uint64_t up_to_version = UINT64_MAX);
 
@@ -60,7 +63,7 @@ class Store {
   base::Descriptor lock_;
   base::Descriptor totals_;  // their copy, unless that lacks a change
   RecordTable records_;
-  TenantsFile tenants_file_{state_folder_};
+  TenantsFile tenants_file_;
   int64_t opened_;  // on the steady clock
   asio::steady_timer export_pause_;
   asio::steady_timer stall_;                                // expires if an export takes too long

@@ -5,9 +5,11 @@
 #include <span>
 
 #include "agent/daemon/subjects.hpp"
+#include "agent/fleet/message.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/standstill.hpp"
 #include "control/places.hpp"
 
 namespace nearwire::agent {
@@ -15,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
+
+constexpr char kHashRow[] = "tenants_file";  // of its text, when an agent last read or wrote it
 
 bool is_machines(const fs::path& state_folder) {
   return (state_folder / "").lexically_normal() == fs::path(control::kMachineStateFolder) / "";
@@ -24,15 +28,20 @@ void sync(const fs::path& path) {
   base::check(fsync(base::open_file(path, O_RDONLY).get()), "cannot write {}", path.native());
 }
 
-// Release 0.5.0 finds no "boot" in it. So it refuses the copy, and does not take it for an empty one.
-void write_copy(const fs::path& file, const std::string& declarations) {
-  if (declarations.empty() && !exists(file)) return;
+// Release 0.5.0 finds no "boot" in it. So it refuses the file, and does not take it for an empty one.
+std::string text_with(const std::string& declarations) {
+  return fmt::format(R"({{"boot_id":{},"tenants":[{}]}})", json(control::boot_id()).dump(), declarations);
+}
+
+std::string text_in(const fs::path& file) {
+  return exists(file) ? base::read_file(file) : "";
+}
+
+void write_synced(const fs::path& file, const std::string& text) {
+  if (text == text_with("") && !exists(file)) return;
   create_directories(file.parent_path());
   const fs::path draft = file.native() + ".unsynced";
-  base::replace_file(
-      draft,
-      {fmt::format(R"({{"boot_id":{},"tenants":[{}]}})", json(control::boot_id()).dump(), declarations)},
-      S_IRUSR | S_IWUSR);
+  base::replace_file(draft, {text}, S_IRUSR | S_IWUSR);
   sync(draft);
   rename(draft, file);
   sync(file.parent_path());
@@ -108,33 +117,109 @@ std::vector<Declaration> declarations_in(const json& document) {
   return declarations;
 }
 
-TenantsFile::TenantsFile(const fs::path& state_folder)
-    : file_(is_machines(state_folder) ? "/var/lib/nearwire/tenants.json" : "") {}
+TenantsFile::TenantsFile(asio::io_context& loop, const fs::path& state_folder, RecordTable& records)
+    : loop_(loop),
+      file_((is_machines(state_folder) ? "/var/lib/nearwire" : state_folder) / "tenants.json"),
+      records_(records),
+      jobs_(loop) {}
 
-std::vector<Declaration> TenantsFile::read() const try {
-  return exists(file_) ? declarations_in(json::parse(base::read_file(file_))) : std::vector<Declaration>();
+bool TenantsFile::load() try {
+  if (!exists(file_)) return false;
+  const std::string text = base::read_file(file_);
+  for (const Declaration& each : declarations_in(json::parse(text)))
+    records_.put(RecordTable::key_of(each), each);
+  disk_->own_texts = {text};
+  note_text(text);
+  return true;
 } catch (const json::exception& error) {
-  base::fail("{} is damaged: restore it, or delete it and repeat each `vm add --tenant` ({})", file_.native(),
+  base::fail("{} is damaged: restore it, or delete it and declare each tenant again ({})", file_.native(),
              error.what());
 }
 
-void TenantsFile::save(const base::Table::Rows& rows) {
-  if (file_.empty()) return;
+// What the file says counts, and the table keeps what it does not name. Only of an earlier release's file is
+// it unknown whether it lags or has been restored, so there the later declaration counts.
+void TenantsFile::merge_changes() try {
+  disk_->own_texts = {text_of_table()};  // which the last worker may yet be writing
+  auto reading = base::try_without_stalling(std::bind(text_in, file_));
+  const std::string text = base::is_ready(reading) ? reading.get() : "";
+  disk_->own_texts.insert(text);
+  const base::Table::Rows& rows = records_.table().rows();
+  const bool has_hash = rows.contains(kHashRow);
+  if (text.empty() || (has_hash && rows.at(kHashRow) == std::to_string(fleet::hash_of(text)))) return;
+  size_t changes = 0;
+  for (const Declaration& each : declarations_in(json::parse(text))) {
+    const std::string key = RecordTable::key_of(each);
+    const json known = rows.contains(key) ? json::parse(rows.at(key)) : json::object();
+    if (known == json(each) || (!has_hash && known.value("serial", int64_t{-1}) >= each.serial)) continue;
+    records_.put(key, each);
+    ++changes;
+  }
+  note_text(text);
+  if (changes != 0) log::info("tenants_restored", {{"file", file_.native()}, {"declarations", changes}});
+} catch (const std::exception& error) {
+  log::warning("state_ignored", {{"error", fmt::format("{}: {}", file_.native(), error.what())}});
+}
+
+std::string TenantsFile::text_of_table() const {
+  const base::Table::Rows& rows = records_.table().rows();
   std::string declarations;
   for (auto row = rows.lower_bound(RecordTable::kTenants);
        row != rows.end() && row->first.starts_with(RecordTable::kTenants); ++row)
     declarations += (declarations.empty() ? "" : ",") + row->second;
-  if (saved_ == declarations && !(saving_->has_failed && disk_.await_idle({}))) return;
-  saved_ = declarations;
-  disk_.add([file = file_, declarations, saving = saving_, number = ++saving_->latest] {
-    if (number != saving->latest) return;
+  return text_with(declarations);
+}
+
+void TenantsFile::note_text(const std::string& text) {
+  records_.put(kHashRow, fleet::hash_of(text));
+}
+
+void TenantsFile::save() {
+  if (!has_news() && (is_saving_ || !has_failed_)) return;
+  wanted_ = text_of_table();
+  is_saving_ = true;
+  const uint64_t number = ++disk_->latest;
+  auto job = [file = file_, text = wanted_, disk = disk_, number] {
+    if (number != disk->latest) return false;
+    if (const std::string found = text_in(file); json::accept(found) && !disk->own_texts.contains(found))
+      base::fail("{} has been replaced: run `nearwire agent reload` to take it in", file.native());
+    disk->own_texts.insert(text);
+    write_synced(file, text);
+    disk->own_texts = {text};
+    return true;
+  };
+  jobs_.add(std::move(job), [this, text = wanted_, number](std::future<bool> has_written) {
+    std::string failure;
     try {
-      write_copy(file, declarations);
-      saving->has_failed = false;
+      if (has_written.get()) note_text(text);
     } catch (const std::runtime_error& error) {
-      if (!saving->has_failed.exchange(true)) log::warning("tenants_not_saved", {{"error", error.what()}});
+      failure = error.what();
     }
+    if (number != disk_->latest) return;
+    if (!failure.empty() && !has_failed_) log::warning("tenants_not_saved", {{"error", failure}});
+    is_saving_ = false;
+    has_failed_ = !failure.empty();
+    tell_waiters(failure);
   });
+}
+
+void TenantsFile::save(Clock::duration limit, Outcome tell) {
+  save();
+  if (!is_saving_) return tell("");
+  const auto waiter = waiters_.emplace_back(
+      std::make_shared<Waiter>(Waiter{asio::steady_timer(loop_, limit), std::move(tell)}));
+  waiter->limit.async_wait([this, same = std::weak_ptr(waiter)](std::error_code) {
+    if (const auto late = same.lock(); late && std::erase(waiters_, late) != 0)
+      late->tell(fmt::format("the disk of {} has stalled", file_.native()));
+  });
+}
+
+void TenantsFile::await_saving(std::chrono::milliseconds limit) {
+  jobs_.await_idle(limit);
+  tell_waiters("the agent is ending");
+}
+
+void TenantsFile::tell_waiters(const std::string& failure) {
+  for (const auto& waiter : std::exchange(waiters_, {})) waiter->tell(failure);
 }
 
 }  // namespace nearwire::agent
