@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """Runs the tests with ctest, longest first, in four phases, and counts the results.
 
-The linters come first, and then the builds and downloads. In the third phase each test has cores to itself:
-emulators, and those that need quiet. In the last the others share them. journal/ci-time.md says why.
+The builds and downloads come first. Most tests then share the cores. In the third phase each has cores to
+itself: emulators, and those that need quiet. The linters come last. journal/ci-time.md says why.
 """
 
 import argparse
@@ -121,11 +121,16 @@ def main():
     arguments = parser.parse_args()
     left_out = [f"^{label}$" for label in OPTIONAL if label not in arguments.also]
     # Each has a title, a label, and the cores that it sets aside for each that a test claims.
-    phases = [("all cores", "^lint$", 1), ("fixtures", "^fixtures$", 1), ("own cores", "^own_cores$", 1)]
+    phases = [
+        ("fixtures", "^fixtures$", 1),
+        ("shared cores", None, 1.5),
+        ("own cores", "^own_cores$", 1),
+        ("all cores", "^lint$", 1),
+    ]
     results, is_content = [], True
-    for title, label, cores_for_each in [*phases, ("shared cores", None, 1.5)]:
+    for title, label, cores_for_each in phases:
         labels = ["-L", label] if label else []
-        others = [] if label else [each[1] for each in phases]
+        others = [] if label else [each[1] for each in phases if each[1]]
         selection = ["-R", arguments.only, *labels, "-LE", "|".join([*left_out, *others, "^$"])]
         more, went_well = run_phase(arguments.build, selection, title, cores_for_each)
         results, is_content = results + more, is_content and went_well
