@@ -8,19 +8,27 @@ In `control` the reset comes while the write waits.
 
 import ctypes
 import os
+import select
 import socket
 
 import tracing
 from rig.commands import until
-from rig.pair import CONTROL, End, connect, drain, need_ring_bytes, run
+from rig.pair import CONTROL, End, connect, drain, need_ring_bytes, outcome, run
 from scenarios.taking import GET_DESCRIPTOR
 
 SENDTO, SENDMSG = 44, 46
+reading = True
 
 
 def take_and_drain(pid, number):
     with socket.socket(fileno=ctypes.CDLL(None).syscall(GET_DESCRIPTOR, os.pidfd_open(pid), number, 0)) as taken:
         return drain(taken)
+
+
+def read_on(c):
+    """It must not block, which would keep the socket open. The writer may be stopped with shown bytes in mid-recall."""
+    while reading:
+        select.select([c], [], [], 0.1)[0] and outcome(lambda: c.recv(1 << 20, socket.MSG_DONTWAIT))
 
 
 def main():
@@ -34,7 +42,7 @@ def main():
     server("c.recv(1)")
     if not CONTROL:
         tracing.seize(pid)
-        server("reading = True\ndef read_on():\n  while reading: select.select([c], [], [], .1)[0] and c.recv(1 << 20)\nread = background(read_on)\n0")
+        server("read = background(lambda: read_on(c))\n0")
         for _ in range(2):  # to a call's start, wherever the write was
             tracing.run_to_call(pid, lambda call, *_: call not in (SENDTO, SENDMSG))
             tracing.run_to_call(pid, lambda call, *_: call in (SENDTO, SENDMSG))
