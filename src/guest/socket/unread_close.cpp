@@ -17,6 +17,13 @@ bool lacks_bytes(const Socket& socket) {
   return has_unread_in_ring(socket) || recalled_bytes_missing(socket) != 0;
 }
 
+// Bytes behind those in the kernel's queue wait for the window, as they would on TCP.
+bool awaits_arrival(const Socket& socket) {
+  return has_unread_in_ring(socket) ||
+         (recalled_bytes_missing(socket) != 0 &&
+          (awaits_peers_run(socket) || queued_bytes(socket.descriptor, FIONREAD) == 0));
+}
+
 bool has_failed(const Socket& socket) {
   return (poll_now(socket.descriptor, 0) & POLLHUP) != 0;
 }
@@ -104,16 +111,16 @@ bool put_off_shutdown(Socket& socket) {
   if (socket.slot.load() == nullptr) return false;
   lock_and_settle(socket);
   const Locked locked(process_lock);
-  const bool is_put_off = lacks_bytes(socket) && !has_failed(socket);
+  const bool is_put_off = awaits_arrival(socket) && !has_failed(socket);
   socket.flow.owes_shutdown.store(is_put_off);
   return is_put_off;
 }
 
 void catch_up_on_arrival(Socket& socket) {
   Flow& flow = socket.flow;
-  if (!(flow.resets_for_unread || flow.owes_shutdown.load()) || lacks_bytes(socket)) return;
-  take_back_reset(socket);
-  if (flow.owes_shutdown.load()) sys(SYS_shutdown, socket.descriptor, SHUT_RD);
+  if (flow.resets_for_unread && !lacks_bytes(socket)) take_back_reset(socket);
+  if (!flow.owes_shutdown.load() || awaits_arrival(socket)) return;
+  sys(SYS_shutdown, socket.descriptor, SHUT_RD);
   flow.owes_shutdown.store(false);
 }
 

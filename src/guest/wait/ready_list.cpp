@@ -145,7 +145,8 @@ void review_muting(Watch& watch, const Socket& socket) {
   auto& socket = static_cast<Socket&>(*watch.target);
   if (watch.is_muted) review_muting(watch, socket);
   const uint32_t wanted = watch.events & kEventBits;
-  const bool is_level = (watch.events & EPOLLET) == 0 && (wanted & kReadable) != 0;
+  const bool is_level =
+      (watch.events & EPOLLET) == 0 && ((wanted & kReadable) != 0 || socket.flow.owes_shutdown.load());
   // A recall may have ended since the kernel was asked.
   if (!watch.has_edge && !(is_level && (has_buffered(socket) || is_being_recalled(socket)))) return 0;
   const uint32_t heard = std::exchange(watch.heard, 0);
@@ -371,7 +372,9 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
         channel::Slot* slot = socket.slot.load();
         if (slot == nullptr || !note_arrivals(*watch, socket.incoming(*slot), now)) continue;
       } else {
-        if ((watch->events & kReadable) == 0) continue;
+        const Socket* socket = socket_of(*watch);
+        if ((watch->events & kReadable) == 0 && !(socket != nullptr && socket->flow.owes_shutdown.load()))
+          continue;
         watch->has_edge = true;
       }
       list(*watch);

@@ -34,6 +34,7 @@ def main():
     for _ in range(COUNT):
         connect(client, server)
         client("cs.append(c)"), server("cs.append(c)")
+    server("hang_ups = select.epoll(); hang_ups.register(cs[4], 0)\n0")
     server("os.waitpid(os.fork() or os._exit(0), 0)")
     CONTROL or lab("pause", "host0")
     client("[c.send(b'message') for c in cs]"), need_ring_bytes(server)
@@ -44,8 +45,11 @@ def main():
     peers = client("[outcome(lambda: cs[2].recv(1)), cs[2].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)]")
     recalled = server("[outcome(lambda: cs[2].recv(9)) for _ in range(2)]")
     print("the peer of another gives", peers, "and that one then", recalled)
+    hung_up = server("[len(hang_ups.poll(10)) for _ in range(2)]")
+    print("a watch for the hang-up of a third reports", hung_up)
     CONTROL or lab("resume", "host0")
-    return napped > MOST_NAPS or [read, peers, recalled] != [[EVENTS, "mes", "sage", "EOF"], ["EOF", 0], [7, "EOF"]]
+    is_wrong = napped > MOST_NAPS or hung_up != [1, 1]
+    return is_wrong or [read, peers, recalled] != [[EVENTS, "mes", "sage", "EOF"], ["EOF", 0], [7, "EOF"]]
 
 
 run(main)

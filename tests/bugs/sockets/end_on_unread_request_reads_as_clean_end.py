@@ -29,7 +29,8 @@ def with_unread_request(history):
 
 
 def request(client, server):
-    client("c.send(b'request')"), need_ring_bytes(server)
+    client("c.send(b'request')")
+    CONTROL or need_ring_bytes(server)  # A running agent ends the siblings' rings at one's exec.
 
 
 def main():
