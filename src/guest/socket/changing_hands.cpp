@@ -176,7 +176,7 @@ bool join_holders(Socket& socket) {
   const bool has_past =
       find_mark(descriptor, wire::mark_fields(wire::kRingsMark, wire::kToldMark)).has_value();
   if (has_past && !end_other_holders_rings(socket)) return false;
-  if (has_past) take_back_others_reset(socket);
+  if (has_past) catch_up_on_others_close(socket);
   // The next to join may take this process for the one with the ring.
   const bool may_lack_bytes = has_past && find_mark(descriptor, wire::kRingBytesMark);
   if (may_lack_bytes && !listen_for_rousing()) set_lasting_mark(descriptor, wire::kHandedOnMark);

@@ -285,9 +285,11 @@ class Reception {
 
   long call_kernel() {
     const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
-    // MSG_WAITALL in the kernel would keep the ring shut.
+    // MSG_WAITALL in the kernel would keep the ring shut, or outlast a shutdown that is put off.
     if (transfer_.done > 0 && !is_on_rings) load_read_options(socket_);
-    if ((transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings)) && may_block()) begin_waiting();
+    if ((transfer_.done > 0 || (wait_all_ && !peek_ && (is_on_rings || socket_.flow.owes_shutdown.load()))) &&
+        may_block())
+      begin_waiting();
     if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
       return kTryAgain;  // the news was stale, so the place to wait is the ring
     if (!waited_ && transfer_.done == 0 && !transfer_.must_step_in_turn())

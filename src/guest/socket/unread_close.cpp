@@ -17,11 +17,14 @@ bool lacks_bytes(const Socket& socket) {
   return has_unread_in_ring(socket) || recalled_bytes_missing(socket) != 0;
 }
 
-// Bytes behind those in the kernel's queue wait for the window, as they would on TCP.
-bool awaits_arrival(const Socket& socket) {
-  return has_unread_in_ring(socket) ||
-         (recalled_bytes_missing(socket) != 0 &&
-          (awaits_peers_run(socket) || queued_bytes(socket.descriptor, FIONREAD) == 0));
+// Once the recall is over, its bytes wait for the link or the window, as they might on TCP.
+bool awaits_recall(const Socket& socket) {
+  return has_unread_in_ring(socket) || (recalled_bytes_missing(socket) != 0 && awaits_peers_run(socket));
+}
+
+void pay_shutdown(Socket& socket) {
+  sys(SYS_shutdown, socket.descriptor, SHUT_RD);
+  socket.flow.owes_shutdown.store(false);
 }
 
 bool has_failed(const Socket& socket) {
@@ -59,7 +62,8 @@ bool await_recall_briefly(Socket& socket) {
   return true;
 }
 
-void take_back_others_reset(const Socket& socket) {
+void catch_up_on_others_close(Socket& socket) {
+  if (socket.flow.owes_shutdown.load() && is_kernels_alone(socket)) pay_shutdown(socket);
   const auto mark = find_mark(socket.descriptor, wire::kUnreadMark);
   if (!mark || mark->process != -1) return;
   put_linger_back(socket.descriptor,
@@ -107,21 +111,22 @@ void take_back_reset(Socket& socket) {
   if (socket.holders.has_relatives()) remove_lasting_marks(socket.descriptor, wire::kUnreadMark);
 }
 
+// No thread sleeps in the kernel for bytes while the ring has some, so none needs waking.
 bool put_off_shutdown(Socket& socket) {
   if (socket.slot.load() == nullptr) return false;
   lock_and_settle(socket);
   const Locked locked(process_lock);
-  const bool is_put_off = awaits_arrival(socket) && !has_failed(socket);
-  socket.flow.owes_shutdown.store(is_put_off);
+  const bool is_put_off = has_unread_in_ring(socket) && !has_failed(socket);
+  if (is_put_off) socket.flow.owes_shutdown.store(true);
   return is_put_off;
 }
 
 void catch_up_on_arrival(Socket& socket) {
   Flow& flow = socket.flow;
   if (flow.resets_for_unread && !lacks_bytes(socket)) take_back_reset(socket);
-  if (!flow.owes_shutdown.load() || awaits_arrival(socket)) return;
-  sys(SYS_shutdown, socket.descriptor, SHUT_RD);
-  flow.owes_shutdown.store(false);
+  // The next holder could not make it.
+  if (flow.owes_shutdown.load() && (!awaits_recall(socket) || socket.holders.has_changed_hands()))
+    pay_shutdown(socket);
 }
 
 }  // namespace nearwire::guest

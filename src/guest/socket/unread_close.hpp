@@ -24,8 +24,9 @@ bool put_off_shutdown(Socket& socket);
 bool may_have_heir(const Socket& socket);
 bool has_vfork_child();
 
-// For a holder that has just set its kHolderMark. Undoes another's `reset_if_unread`.
-void take_back_others_reset(const Socket& socket);
+// For a holder that has just set its kHolderMark. Undoes another's `reset_if_unread`, and makes a shutdown
+// that its parent had put off.
+void catch_up_on_others_close(Socket& socket);
 
 // The rest need process_lock.
 

@@ -43,7 +43,7 @@ def main():
     read = server("[events(cs[0]), cs[0].recv(3).decode(), cs[0].recv(9).decode(), outcome(lambda: cs[0].recv(9))]")
     print("with its message in the ring, a socket that was shut down gives", read)
     peers = client("[outcome(lambda: cs[2].recv(1)), cs[2].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)]")
-    recalled = server("[outcome(lambda: cs[2].recv(9)) for _ in range(2)]")
+    recalled = server("[outcome(lambda: cs[2].recv(9, socket.MSG_WAITALL)) for _ in range(2)]")
     print("the peer of another gives", peers, "and that one then", recalled)
     hung_up = server("[len(hang_ups.poll(10)) for _ in range(2)]")
     print("a watch for the hang-up of a third reports", hung_up)
