@@ -18,7 +18,7 @@ The guest takes that error if it stands for a FIN. A forked child that finds suc
 | The agent refills it in repair mode | That is the hand-back again, and it needs an agent |
 
 The socket is closed afterwards, so `getpeername` fails as after any reset, and never names the listener. A holder outside Nearwire sees another port in `getsockname`.
-The holder still gets an error in place of the bytes if a firewall keeps a VM from dialling itself, or if they are more than an unprivileged receive buffer takes.
+The holder still gets an error in place of the bytes if an unprivileged reader's [VM cannot dial itself](unprivileged_reader_needs_loopback.md).
 If the process with the ring is killed, [the agent does the same](killed_readers_ring_misses_its_child.md).
 
 The first version missed a child that forks and then executes. It marked the socket as handed on before it looked for its parent, and took that mark for the parent's own `exec`. The generated sequences found that.

@@ -43,15 +43,14 @@ class Predecessor {
  public:
   explicit Predecessor(const Socket& socket) : descriptor_(socket.descriptor) {
     // First, since a refill sets the kRingsMark.
-    const bool has_failed = has(wire::kRingBytesMark) && tcp_state(descriptor_) == TcpState::kClosed;
+    const TcpState state = has(wire::kRingBytesMark) ? tcp_state(descriptor_) : TcpState::kEstablished;
     has_slot = has(wire::kRingsMark);
-    if (!has_slot && !has_failed) return;
+    const bool has_ended = has_slot ? state == TcpState::kClosed : peers_stream_has_ended(state);
+    if (!has_slot && !has_ended) return;
     is_in_agents_hands = has(wire::kRecallMark);
     holder = find_mark(descriptor_, wire::kSettledHolderMark);
-    // No FIN passes a ring's bytes. But a restore puts one in a reset's place, and bytes may hide that there
-    // is none.
-    may_refill = has_failed && (!fin_hides_errors(descriptor_) ||
-                                (holder && (has_slot || queued_bytes(descriptor_, FIONREAD) > 0)));
+    // A FIN that has passed a ring's bytes is an outsider's, or a restore's. Only the ring's holder can tell.
+    may_refill = has_ended && (holder || (state == TcpState::kClosed && !fin_hides_errors(descriptor_)));
     has_gone = !holder && socket.holders.has_relatives() && !is_in_agents_hands && !is_between_marks();
     has_run = has_gone ? has_left_run_open() : has(wire::kWritingRingMark);
     is_handed_on = has(wire::kHandedOnMark);
@@ -72,7 +71,7 @@ class Predecessor {
 
   std::optional<Mark> holder;
   bool has_slot = false;
-  bool may_refill = false;  // the connection has failed, and its last bytes may be in the ring (refill.hpp)
+  bool may_refill = false;  // the stream has ended, and its last bytes may be in the ring (refill.hpp)
   bool has_run = false;
   bool has_gone = false;
   bool is_in_agents_hands = false;
@@ -206,6 +205,17 @@ void give_to_kernel(Socket& socket, Patience& patience) {
   end_run_beside_writers(socket);
   await_peers_recall(socket, patience);
   lock_and_settle(socket);
+}
+
+// An event loop would wait for each of its sockets in turn. So after one wait in vain, it gives the next ones
+// only the moment that a recall takes as a rule.
+void give_to_kernel(Socket& socket) {
+  constexpr int64_t kMoment = 10 * kMillisecond;
+  constexpr int64_t kHaste = 10 * kSecond;
+  static constinit Atomic<int64_t> hasty_until;
+  Patience patience(rough_now() < hasty_until.load() ? kMoment : Patience::kForPeersRun);
+  give_to_kernel(socket, patience);
+  if (patience.spent() >= Patience::kForPeersRun) hasty_until.store(rough_now() + kHaste);
 }
 
 void hand_over(Socket& socket, Patience& patience) {

@@ -31,10 +31,7 @@ void join_or_reset(Socket& socket);
 // Ends the socket's rings, whoever has them. Afterwards any code may use the kernel's socket. Where that
 // cannot be brought about, the connection fails visibly.
 void give_to_kernel(Socket& socket, Patience& patience);
-inline void give_to_kernel(Socket& socket) {
-  Patience patience;
-  give_to_kernel(socket, patience);
-}
+void give_to_kernel(Socket& socket);
 
 // The same for code that will not ask this guest again, and so must find any error in the kernel's socket
 // too.

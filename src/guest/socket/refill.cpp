@@ -54,13 +54,22 @@ bool deliver(Socket& socket, channel::Reader& ring) {
 
 }  // namespace
 
+// A recall freezes the ring before it sends, so the ring is looked at last.
+bool has_bytes_round_ring(const Socket& socket) {
+  return queued_bytes(socket.descriptor, FIONREAD) != 0 && has_unread_in_ring(socket);
+}
+
 void refill(Socket& socket) {
   thaw_for_refill(socket);
   const int descriptor = socket.descriptor;
-  if (!has_unread_in_ring(socket) || socket.has(Fact::kWasReset) || socket.has(Fact::kRingIsNonsense) ||
-      tcp_state(descriptor) != TcpState::kClosed || queued_bytes(descriptor, FIONREAD) != 0 ||
-      !socket.in.ring.collect())
-    return;
+  if (!has_unread_in_ring(socket) || socket.has(Fact::kWasReset) || socket.has(Fact::kRingIsNonsense)) return;
+  const TcpState state = tcp_state(descriptor);
+  if (has_bytes_round_ring(socket) ||
+      (state != TcpState::kClosed && peers_stream_has_ended(state) && has_unread_in_ring(socket))) {
+    socket.note(Fact::kRingIsNonsense);
+    return reset_connection(socket, descriptor);
+  }
+  if (state != TcpState::kClosed || !socket.in.ring.collect()) return;
   if (has_peer_closed(socket)) take_reset_for_fin(socket);
   const bool is_told_elsewhere =
       socket.has(Fact::kPeerHasClosed) || socket.has(Fact::kHasFailed) || socket.error.load() != 0;

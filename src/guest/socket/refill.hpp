@@ -5,8 +5,12 @@
 
 namespace nearwire::guest {
 
-// With process_lock, both turns and the slot. It does nothing unless the kernel's socket is closed and the
-// ring has bytes. If the kernel will not take them all, the connection fails visibly.
+// With the receiving turn. Whether the kernel has bytes while the ring has unread ones. A holder outside
+// Nearwire has then written them, and their place in the stream is unknown.
+bool has_bytes_round_ring(const Socket& socket);
+
+// With process_lock, both turns and the slot. It does nothing unless the ring has bytes that no recall can
+// bring. If the kernel will not take them all, or something has passed them, the connection fails visibly.
 void refill(Socket& socket);
 // The same for a caller with process_lock alone.
 void refill_between_calls(Socket& socket);

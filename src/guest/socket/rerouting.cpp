@@ -10,6 +10,7 @@
 #include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/passage.hpp"
+#include "guest/socket/refill.hpp"
 #include "guest/socket/run.hpp"
 #include "protocol/wire/socket_map.hpp"
 
@@ -163,6 +164,9 @@ bool confirm_sent(Socket& socket, bool may_sleep) {
 }
 
 bool prove_run(Socket& socket) {
+  // No upkeep hears the kernel once the rings are sealed.
+  if (!is_running(socket.in.ring.ring()) && has_bytes_round_ring(socket))
+    return socket.note(Fact::kRingIsNonsense), false;
   if (socket.in.is_run_proved.load() && !socket.kernel_news.is_set()) return true;
   if (has_unannounced_bytes(socket)) return socket.note(Fact::kRingIsNonsense), false;
   socket.in.is_run_proved.store(socket.in.tcp.known);
