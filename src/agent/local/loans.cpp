@@ -1,5 +1,6 @@
 #include "agent/local/loans.hpp"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 
 #include "agent/channels/ending.hpp"
 #include "agent/channels/lease.hpp"
+#include "protocol/wire/marks.hpp"
 #include "sockets/tickets.hpp"
 
 namespace nearwire::agent {
@@ -18,6 +20,16 @@ bool is_socket_of(const SlotEnd& end, int socket) {
   if (end.names[0] == 0) return socket_option<uint64_t>(socket, SO_COOKIE) == end.cookie;
   const wire::Ticket ticket = sockets::look_at_ticket(socket);
   return ticket.cookie == end.cookie && end.names == std::array<uint64_t, 2>{ticket.name, ticket.peers_name};
+}
+
+// The other side can forge an end for any socket. But it cannot mark that, and so hold up a departure.
+bool may_be_socket_of(const SlotEnd& end, int socket) {
+  struct flock mark {
+    F_WRLCK, SEEK_SET, wire::kRingsMark.start, wire::kRingsMark.length, 0
+  };
+  return end.names[0] != 0 && socket_option<uint64_t>(socket, SO_COOKIE) == end.cookie &&
+         sockets::look_at_ticket(socket).name == 0 && fcntl(socket, F_GETLK, &mark) == 0 &&
+         mark.l_type != F_UNLCK && is_in_slot(end);
 }
 
 Loan lend(const Lender& lender, const SlotEnd& end, const std::function<void(int)>& use,
@@ -32,6 +44,7 @@ Loan lend(const Lender& lender, const SlotEnd& end, const std::function<void(int
       use(socket.get());
       return Loan::kMade;
     }
+    if (may_be_socket_of(end, socket.get())) return Loan::kUnproved;
     if (heirs || end.shared().descriptor.load() == descriptor) break;
   }
   return Loan::kNeedless;

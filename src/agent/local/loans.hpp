@@ -18,6 +18,7 @@ enum class Loan {
   kMade,
   kNeedless,  // the end has left its slot, or its descriptor is no longer that socket
   kRefused,   // the process is ending, or the kernel will not lend
+  kUnproved,  // it seems to be that socket, but other software has hidden or detached the tickets
 };
 
 // Whether the end's guest has yet to leave the slot.

@@ -12,6 +12,7 @@
 #include "agent/local/dead_peers.hpp"
 #include "agent/local/loans.hpp"
 #include "agent/local/refill.hpp"
+#include "agent/local/rousing.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/recall.hpp"
 #include "protocol/wire/slot_marks.hpp"
@@ -26,6 +27,7 @@ using channel::Run;
 
 // From the news of a death until the kernel has closed that process's sockets, as a rule.
 constexpr std::chrono::milliseconds kClosing{100};
+constexpr std::chrono::milliseconds kRousing{5};
 constexpr Clock::duration kFirstPause = std::chrono::microseconds(250);
 constexpr Clock::duration kLongestPause = std::chrono::milliseconds(8);
 
@@ -222,6 +224,7 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
   const Clock::time_point closed_by = Clock::now() + kClosing;
   std::vector<SlotEnd> unfinished;
   bool has_had_all = true;
+  bool needs_guest = false;
   // False if it is too early.
   const auto recall = [&](const Lender& lender, const SlotEnd& end) {
     bool is_early = false;
@@ -235,7 +238,9 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
       if (scope == Scope::kSlot && end.peer().has_left() && is_owed_a_reset(end)) draw_reset(socket);
     });
     has_had_all &= loan == Loan::kMade || end.shared().has_left();
-    if (!is_settled || (loan == Loan::kRefused && owes_bytes(end))) unfinished.push_back(end);
+    const bool is_withheld = (loan == Loan::kRefused || loan == Loan::kUnproved) && owes_bytes(end);
+    needs_guest |= is_withheld && loan == Loan::kUnproved;
+    if (!is_settled || is_withheld) unfinished.push_back(end);
     return !is_early;
   };
   // It sleeps with no loan, which would keep a socket open beyond its process's own death.
@@ -249,6 +254,8 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
     }
   };
   if (!with_own_descriptors(recall_all)) return ends;
+  // By the next try the guest has been told of the seal, and makes the recall itself.
+  if (needs_guest) detach_processes({process.pid()}, Rousing::kUnnoticed, kRousing);
   if (has_had_all ||
       !(process.is_ending() || (known != nullptr && has_executed(process, ends, known->memfd))))
     return unfinished;
