@@ -214,24 +214,20 @@ TEST(SweepPlanners, AStandstillInsideAListingLeavesAReturningLinkItsTime) {
   EXPECT_GE(now, resumed + kAskingThroughACut);
 }
 
-TEST_F(Sweeps, AfterAnExitAFinishedSocketIsResetOnlyOnceItIsWrittenTo) {
-  for (const bool exited : {true, false}) {
-    start_vm(1);
-    const sockets::Connection& connection = connections[0];
-    ASSERT_EQ(write(connection.server, "result", 6), 6);
-    shutdown(connection.server, SHUT_WR);
-    std::this_thread::sleep_for(300ms);
-    deafen(connection.client);
-    deafen(connection.server);
-    ruling = dead_since(steady_now());
-    ruling.exited = exited;
-    sweep_for(1500ms);
-    EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR) == 0, exited);
-    if (!exited) continue;
-    ASSERT_EQ(write(connection.client, "x", 1), 1);
-    sweep_for(3s);
-    EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR), ECONNABORTED);
-  }
+TEST_F(Sweeps, AfterADeathAFinishedSocketIsResetOnlyOnceItIsWrittenTo) {
+  start_vm(1);
+  const sockets::Connection& connection = connections[0];
+  ASSERT_EQ(write(connection.server, "result", 6), 6);
+  shutdown(connection.server, SHUT_WR);
+  std::this_thread::sleep_for(300ms);
+  deafen(connection.client);
+  deafen(connection.server);
+  ruling = dead_since(steady_now());
+  sweep_for(1500ms);
+  EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR), 0);
+  ASSERT_EQ(write(connection.client, "x", 1), 1);
+  sweep_for(3s);
+  EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR), ECONNABORTED);
 }
 
 TEST(SocketTables, SoManyResetsThatTheyAreSharedOutMissNoSocket) {

@@ -185,7 +185,6 @@ enum class Presumption : uint8_t {
 struct Ruling {
   Time settled_at = kNever;        // nothing is reset before this, so that a dead VM's last bytes can arrive
   Time reset_before = kNever;      // a socket last heard before this is reset if it stays silent when asked
-  bool exited = false;             // that death may have been a clean exit
   Time challenge_before = kNever;  // such a socket may have lost its peer, and a challenge finds out
   Time parted_before = kNever;     // the same, if a verdict in a partition has reset the peer's ends
   Presumption presumption = Presumption::kNone;

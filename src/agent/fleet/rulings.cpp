@@ -13,7 +13,6 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   const AddressRecord& record = known->record;
   Ruling ruling{.reset_before = std::min(known->predecessor_died + kClockGrain, known->born - kClockGrain)};
   if (known->predecessor_died == kNever) ruling.reset_before = kNever;
-  ruling.exited = known->death && known->death->anchor == kExited;
   if (record.fate == VmFate::kRemoved) return ruling;
   if (record.fate == VmFate::kRunning) {
     // With no sign of an earlier owner, a close case is this one's own connection.
@@ -23,7 +22,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
       ruling.drained_by = std::min(ruling.challenge_before, known->born + kLongestQueue);
     ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
-    if (known->awaits_restore(now)) return {.reset_before = ruling.reset_before, .exited = ruling.exited};
+    if (known->awaits_restore(now)) return {.reset_before = ruling.reset_before};
     rule_on_silence(ruling, *known, silence_from, now);
     ruling.wants_ping = now < seeking_until_ && !known->departed &&
                         membership_.is_unanswered(record.host.endpoint, now - kHeldUp);
@@ -58,7 +57,6 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.vacant_since = ruling.last_call = died + kLastCalls;
   ruling.is_delivering = peer.is_delivering(now) && !membership_.silence_of(peer.record.host.endpoint);
   if (ruling.is_delivering) ruling.settled_at = std::max(ruling.settled_at, now + kHeartbeat);
-  ruling.exited = peer.record.anchor == kExited;
   if (!peer.is_spent && peer.remains != SocketQuery::State::kNothingRemains)
     ruling.answered_until =
         is_congested ? kNever : membership_.answered_until(peer.record.host.endpoint, now);

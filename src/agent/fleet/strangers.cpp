@@ -103,7 +103,6 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
     if (counts && ruling.reset_before > std::max(worst.reset_before, own_ended)) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
-      worst.exited = ruling.exited;
       worst.needs_claim = can_be_asked;
       worst.needs_link = can_be_asked && vm.departed;
       // In its blackout, a departed container hears no living peer either.

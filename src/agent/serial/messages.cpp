@@ -48,9 +48,9 @@ FIELDS(fleet::RemoteNews, suspects, are_all_suspect, query, left_by)
 FIELDS(fleet::SocketQuery, state, tenant, incarnation, peer_incarnation, flow, unacknowledged, expected,
        is_unconfirmed, is_delivering, cookie, asked, host)
 // qemu/check_link.cpp must convert each of its times.
-FIELDS(fleet::Ruling, settled_at, reset_before, exited, challenge_before, parted_before, presumption,
-       doubted_from, vacant_since, last_call, successor_from, on_strangers, rests_on_asking, drained_by,
-       wants_ping, answered_until, needs_link, needs_claim, takes_maybe, is_delivering, has_agent, remains)
+FIELDS(fleet::Ruling, settled_at, reset_before, challenge_before, parted_before, presumption, doubted_from,
+       vacant_since, last_call, successor_from, on_strangers, rests_on_asking, drained_by, wants_ping,
+       answered_until, needs_link, needs_claim, takes_maybe, is_delivering, has_agent, remains)
 FIELDS(to_local::EndSeal, channel)
 FIELDS(to_local::OpenDoor, vm)
 FIELDS(to_local::ShutDoor, vm)

@@ -56,7 +56,7 @@ bool Delivery::is_over(Time now) const {
 }
 
 // A next owner may answer at the address, so the VM's own kernel must have counted a ping. If it has made no
-// reply, it has no route to the host.
+// reply, it has no route to the host. If its bytes are being acknowledged, the reply waits behind them.
 bool Delivery::was_answered() {
   bool has_reply = false;
   for (const auto& [family, pinger] : pingers_)
@@ -66,7 +66,8 @@ bool Delivery::was_answered() {
     return counters_[v4] != before[v4] || counters_[v6] != before[v6];
   };
   return has_risen("IcmpInEchos", "Icmp6InEchos") &&
-         (has_reply || !has_risen("IcmpOutEchoReps", "Icmp6OutEchoReplies"));
+         (has_reply || !has_risen("IcmpOutEchoReps", "Icmp6OutEchoReplies") ||
+          counters_["TcpExtTCPDelivered"] != before["TcpExtTCPDelivered"]);
 }
 
 }  // namespace nearwire::fleet

@@ -293,18 +293,18 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
     return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
   });
   if (!std::ranges::all_of(sockets, &ListedSocket::finished)) hearing.look_again(hearing.now + kTick);
-  ruling = {.reset_before = hearing.listing.began - kLately, .exited = true, .needs_link = true};
+  ruling = {.reset_before = hearing.listing.began - kLately, .needs_link = true};
   hearing.sockets = sockets;
 }
 
 // No call waits on a finished socket, and an error would make its program drop what it has yet to read. So it
-// is left alone unless its peer fell silent in a crash.
+// is left alone after its peer's death, until it is written to.
 void SweepPlanner::spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing) {
   const Ruling& ruling = hearing.ruling;
   if (ruling.reset_before == kNever) return;
   const auto is_spared = [&](const ListedSocket* socket) {
     const bool is_old = !socket->heard || hearing.predates_death(*socket);
-    return socket->finished && (is_old ? ruling.exited : ruling.vacant_since != kNever);
+    return socket->finished && (is_old || ruling.vacant_since != kNever);
   };
   if (std::erase_if(sockets, is_spared) != 0) hearing.look_again(hearing.now + kWatchingFinished);
   hearing.sockets = sockets;
