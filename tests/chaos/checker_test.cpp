@@ -281,16 +281,17 @@ TEST_F(Checker, ExcusesNoLateErrorByARestartOrAShortMigration) {
 
 TEST_F(Checker, ExcusesAMigrationOnlyIfItBeganInTimeAndEndedWithTheError) {
   converse(false);
-  const auto judge_beside = [&](Endpoint mover, Time begin_ms, Time error_ms) {
+  const auto judge_beside = [&](Endpoint mover, Time begin_ms, Time error_ms, Time length_ms = 400) {
     timeline.faults.clear();
     add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
-    add_fault(FaultKind::kMigration, mover, last_call + begin_ms * kMillisecond, 400 * kMillisecond);
+    add_fault(FaultKind::kMigration, mover, last_call + begin_ms * kMillisecond, length_ms * kMillisecond);
     fail_at(caller, last_call + error_ms * kMillisecond);
     return broken();
   };
   EXPECT_THAT(judge_beside(kCaller, 1800, 2250), IsEmpty());
   EXPECT_THAT(judge_beside(kCaller, 1800, 2350), ElementsAre(Promise::kCrashReported));
   EXPECT_THAT(judge_beside(kCaller, 2100, 2550), ElementsAre(Promise::kCrashReported));
+  EXPECT_THAT(judge_beside(kCaller, 1800, 2550, 700), ElementsAre(Promise::kCrashReported));
   EXPECT_THAT(judge_beside(kAnswerer, 1800, 2250), ElementsAre(Promise::kCrashReported));
 }
 

@@ -29,6 +29,8 @@ struct Limits {
   static constexpr Time kCrashToError = 2 * kSecond;
   // From the end of a migration to an error that fell due during it.
   static constexpr Time kResumption = 100 * kMillisecond;
+  // One that takes the lab so long counts as a pause. So it was the agents that took the time.
+  static constexpr Time kLongestMigration = 600 * kMillisecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition, or silence behind a queue, must not cost a connection.

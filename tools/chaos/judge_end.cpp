@@ -165,8 +165,9 @@ std::string EndJudge::describe_whole_wait() const {
 // the start of that.
 Time EndJudge::last_chance_before(Time learned) const {
   for (const Fault& fault : evidence_.timeline().faults) {
-    if (fault.kind == FaultKind::kMigration && fault.hits(end_.local.address) &&
-        fault.during.begin < learned && learned < fault.during.end + Limits::kResumption)
+    if (fault.kind == FaultKind::kMigration && fault.during.length() < Limits::kLongestMigration &&
+        fault.hits(end_.local.address) && fault.during.begin < learned &&
+        learned < fault.during.end + Limits::kResumption)
       return fault.during.begin;
   }
   return learned;
