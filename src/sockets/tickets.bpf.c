@@ -9,6 +9,7 @@
 //
 // Root in another VM can work the numbers out in time, and make a socket that has them. So an acceptor is
 // bound at its handshake to the dialler that has just been entered, and neither ever has another peer.
+#include <asm-generic/errno.h>
 #include <linux/bpf.h>
 // These need the types above.
 #include <bpf/bpf_core_read.h>
@@ -51,6 +52,9 @@ struct sock {
   int sk_sndbuf, sk_rcvlowat, sk_peek_off;
   __u32 sk_tsflags;
   __u8 sk_userlocks;
+};
+struct bpf_sockopt_kern {
+  int retval;
 };
 struct inet_connection_sock {
   void* icsk_ulp_ops;
@@ -236,16 +240,24 @@ static __always_inline void sign(struct bpf_sockopt* call, struct bpf_sock* sock
   if (peer.name != 0 && peer.name != TICKET_WITHDRAWN) describe(socket, tcp, &stored->firsts, ticket);
 }
 
+// Before Linux 5.18 the kernel copies the buffer and its length back even after a failure, and would so lose
+// the length that it asks for. But a later program may answer for an option that the kernel lacks, and its
+// answer needs the length.
+static __always_inline int would_spoil_failure(int result) {
+  return result != 0 && result != -ENOPROTOOPT && result != -EOPNOTSUPP && result != -ENOENT &&
+         bpf_core_field_exists(((struct bpf_sockopt_kern*)0)->retval);
+}
+
 // What the kernel has answered is in the buffer, and the rest of that is zero.
 SEC("cgroup/getsockopt")
 int nearwire_reply2(struct bpf_sockopt* call) {
   struct nearwire_ticket* ticket = call->optval;
   const void* end = call->optval_end;
-  // A length of 0 leaves the kernel's answer alone. Otherwise one that is longer than the buffer would fail,
-  // and a failure would lose the length that the kernel asks for.
+  // A length of 0 leaves the kernel's answer alone. Otherwise one that is longer than the buffer would fail.
   __u64 length = (__u32)call->optlen;
   barrier_var(length);
-  if (call->retval != 0 || length > 4096 || (void*)ticket + length > end) *(volatile __s32*)&call->optlen = 0;
+  if (would_spoil_failure(call->retval) || length > 4096 || (void*)ticket + length > end)
+    *(volatile __s32*)&call->optlen = 0;
   if (call->level != kSocketLevel || call->optname != kCookieOption || call->retval != 0 ||
       (void*)ticket + TICKET_SIGN > end || (void*)ticket + TICKET_WITHDRAW + 1 <= end)
     return 1;

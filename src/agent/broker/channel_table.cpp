@@ -130,7 +130,7 @@ bool ChannelTable::introduce_in_present_channel(Party& one, uint32_t lane, Party
       if (channel->may_never_meet(side, *desk, *peers_desk)) return end(*channel), false;
       channel->introduce_to(&one);
       channel->introduce_to(&other);
-      has_room = has_room || channel->has_free_cell();
+      has_room = has_room || channel->make_room_for_claims();
     }
   }
   return has_room;
@@ -141,8 +141,9 @@ bool ChannelTable::introduce_in_present_channel(Party& one, uint32_t lane, Party
 bool ChannelTable::provide(Party& one, uint32_t lane, Party& other) {
   if (introduce_in_present_channel(one, lane, other)) return true;
   auto [channel, side] = find_open(one, other);
-  if (channel != nullptr && (!channel->has_free_cell() || channel->desks(side).size() + 2 > channel::kDesks ||
-                             channel->desks(1 - side).size() == channel::kDesks))
+  if (channel != nullptr &&
+      (!channel->make_room_for_claims() || channel->desks(side).size() + 2 > channel::kDesks ||
+       channel->desks(1 - side).size() == channel::kDesks))
     close_to_newcomers(*std::exchange(channel, nullptr));
   if (channel == nullptr) {
     side = 0;
@@ -167,7 +168,9 @@ bool ChannelTable::provide(Party& one, uint32_t lane, Party& other) {
 
 bool ChannelTable::give_desk(HeldChannel& channel, int side, Party& party, uint32_t lane) try {
   if (channel.find_desk(side, party, lane)) return true;
-  if (!may_have_another(party, channel.vm(1 - side)) || party.vm.descriptors->room() == 0) return false;
+  if (!may_have_another(party, channel.vm(1 - side)) || party.vm.descriptors->room() == 0 ||
+      !channel.can_pay_for_desk())
+    return false;
   channel.add_desk(side, party, lane, bells_.make());
   count_desk(channel, side, party);
   return true;
@@ -289,7 +292,8 @@ std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::End
   }
   const Vm& vm = ends[founder_of(ends)].party->vm;
   const int64_t room =
-      std::min(vm.founding_memory->room() - HeldChannel::kFirstControlBytes, room_in_groups(ends));
+      std::min(std::min(vm.founding_memory->room(), spare_bytes()) - HeldChannel::kFirstControlBytes,
+               room_in_groups(ends));
   const Pool::Floor floor =
       room < Pool::bytes_of(Pool::Floor::kBlocks) ? Pool::Floor::kSeed : floor_for(ends);
   if (room < Pool::bytes_of(floor) || vm.descriptors->room() < HeldChannel::kFirstDescriptors ||
@@ -307,7 +311,10 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   if (!floor) return nullptr;
   ChannelName name{channel::kLayoutVersion,      next_id_++,    {ends[0].party->pid, ends[1].party->pid},
                    {ends[0].lane, ends[1].lane}, signer().id(), {netns_of(ends[0]), netns_of(ends[1])}};
-  if (ends[0].lane == wire::Offer::kLaneOfClaims) name.names = {ends[0].party->name, ends[1].party->name};
+  if (ends[0].lane == wire::Offer::kLaneOfClaims) {
+    name.names = {ends[0].party->name, ends[1].party->name};
+    name.is_wide = has_wide_families_;
+  }
   ChannelSupplier* const supplier = ends[0].party->vm.supplier;
   auto bells = supplier ? std::array<base::Descriptor, 2>() : std::array{bells_.make(), bells_.make()};
   base::Descriptor memfd = supplier ? base::Descriptor() : make_channel_memfd(name);
@@ -316,6 +323,7 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder_of(ends));
   for (const int side : {0, 1}) count_desk(channel, side, *ends[side].party);
   channel.pool().set_price(price_for(channel.pool()));
+  promise_slots(channel);
   channel.grant(std::move(memfd), std::move(bells), *floor);
   return &channel;
 } catch (const std::runtime_error& error) {
@@ -348,6 +356,7 @@ void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> f
   const int founder = founder_of(ends);
   HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
   channel.adopt(std::move(desks));
+  promise_slots(channel);
   for_each_party(channel, [&](const Party& party, int side, uint32_t) { count_desk(channel, side, party); });
   probing_.note_change(channel, to_broker::NetworkChanged::kUnwatched);
   const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
@@ -432,12 +441,21 @@ void ChannelTable::unanswered(Party& party, const to_broker::Unanswered& message
   if (HeldChannel* channel = find(message.channel, party, side)) probing_.hear(message, *channel);
 }
 
+int64_t ChannelTable::spare_bytes() const {
+  return memory_->free() - commons_.promised->held;
+}
+
+// Guests claim slots without asking, so each channel has an equal part of a quarter of the free memory.
+void ChannelTable::promise_slots(HeldChannel& channel) {
+  channel.promise_slots(memory_->free() / 4 / std::ssize(channels_));
+}
+
 // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
 // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
 int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {
   const int64_t free = memory_->free() - memory_->capacity / 8;
   const int64_t held = payer.founding_memory->held + payer.growth_memory->held;
-  return std::min({(free - held) / 2, (free - 2 * channel.between_vms().held) / 3,
+  return std::min({(free - held) / 2, (free - 2 * channel.between_vms().held) / 3, spare_bytes(),
                    room_to_grow_in_groups(channel.ends())});
 }
 
@@ -572,6 +590,7 @@ void ChannelTable::set_budget(std::optional<int64_t> chosen) {
   size_budget();
   const int64_t bytes = memory_->capacity;
   free_ended();
+  for (const auto& [id, channel] : channels_) promise_slots(*channel);
   if (memory_->used <= bytes) return;
   std::vector<HeldChannel*> by_size;
   for (const auto& [id, channel] : channels_) {
@@ -655,7 +674,10 @@ void ChannelTable::watch_for_stalls() {
   next_watch_.async_wait([this](std::error_code cancelled) {
     if (cancelled || channels_.empty()) return;
     if (!watching_.is_under_way())
-      watching_.begin(kTick / 4, [](const auto& held) { held->recall_stalled(); });
+      watching_.begin(kTick / 4, [this](const auto& held) {
+        held->recall_stalled();
+        promise_slots(*held);
+      });
     watch_for_stalls();
   });
 }

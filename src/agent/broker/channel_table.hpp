@@ -65,6 +65,8 @@ class ChannelTable {
   void note_departure(const Vm& vm);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
 
+  // New channels say so in their names, for a successor that has the setting off.
+  void set_wide_families(bool is_on) { has_wide_families_ = is_on; }
   // Takes effect at once: if unused blocks are not enough, the largest channels are sealed. Empty: automatic.
   void set_budget(std::optional<int64_t> chosen);
 
@@ -103,6 +105,9 @@ class ChannelTable {
   // Null unless the party has a desk at that side of the channel.
   [[nodiscard]] HeldChannel* find(uint64_t id, const Party& party, int side) const;
   [[nodiscard]] std::set<HeldChannel*> channels_of(const Vm& vm) const;
+  // What the budget has left, beside the slots that guests may claim.
+  [[nodiscard]] int64_t spare_bytes() const;
+  void promise_slots(HeldChannel& channel);
   HeldChannel* find_with_room(const HeldChannel::Ends& ends);
   static Families families_of(const Party& one, const Party& other);
   // The channel that takes newcomers of both, and the side of the first.
@@ -166,6 +171,7 @@ class ChannelTable {
   asio::steady_timer timer_;
   asio::steady_timer next_watch_{commons_.loop};
   Clock::time_point next_tick_of_all_;
+  bool has_wide_families_ = false;
 };
 
 }  // namespace nearwire::agent

@@ -93,6 +93,7 @@ void HeldChannel::adopt(Desks desks) {
     if (has_ended(side, 0)) memory().header.mapped_blocks[side].store(channel::kBlocks);
   }
   pool_.adopt();
+  claimable_ = channel::kSlots - memory().slots_withheld.load();
   for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot) {
     if (!is_claimed()) add_lease(commons_.signer.read(memory(), id_, slot));
     for (const int side : {0, 1}) memory().end(slot, side).is_borrowed.store(0);
@@ -158,12 +159,39 @@ std::optional<uint32_t> HeldChannel::find_claimed(uint64_t cookie, int side) con
 }
 
 // Some may be borrowed, so a few do not count.
-bool HeldChannel::has_free_cell() const {
+bool HeldChannel::make_room_for_claims() {
   constexpr uint32_t kFew = 8;
   uint32_t taken = 0;
   for (uint32_t slot = 0, count = slots(); slot < count; ++slot)
     taken += channel::Cell{memory().cell(slot).load()}.is_free() ? 0 : 1;
-  return !memory().is_closed() && taken < channel::kSlots - kFew;
+  if (memory().is_closed() || taken >= channel::kSlots - kFew) return false;
+  const uint32_t wanted = std::min(2 * taken + kFew, channel::kSlots);
+  if (taken + kFew > claimable_ &&
+      cost_of_slots(wanted) <= std::min(control_.share().room(), spare_bytes())) {
+    control_.add(cost_of_slots(wanted));
+    promise_slots(0);
+  }
+  return taken < claimable_;
+}
+
+void HeldChannel::promise_slots(int64_t most_bytes) {
+  if (!is_claimed()) return;
+  const int64_t bytes = std::min(most_bytes, spare_bytes() + promised_.amount());
+  uint32_t count = channel::kSlots;
+  while (count > Channel::kEarlySlots && cost_of_slots(count) > bytes) count -= Channel::kEarlySlots;
+  if (std::exchange(claimable_, count) != count) {
+    memory().slots_withheld.store(channel::kSlots - count);
+    control_.add(cost_of_slots(slots()));
+  }
+  promised_.add(cost_of_slots(count) - promised_.amount());
+}
+
+int64_t HeldChannel::spare_bytes() const {
+  return std::max<int64_t>(control_.share().quota->free() - commons_.promised->held, 0);
+}
+
+bool HeldChannel::can_pay_for_desk() const {
+  return desks_[0].size() + desks_[1].size() > 2 || kLaterDesksBytes <= spare_bytes();
 }
 
 void HeldChannel::count_joins() {
@@ -210,7 +238,7 @@ int64_t HeldChannel::cost_of_slots(size_t slots) const {
 }
 
 bool HeldChannel::may_have_slots(size_t slots) const {
-  return slots <= channel::kSlots && cost_of_slots(slots) <= control_.share().quota->free();
+  return slots <= channel::kSlots && cost_of_slots(slots) <= spare_bytes();
 }
 
 // Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
@@ -328,6 +356,7 @@ void HeldChannel::grow_to(uint32_t blocks, int payer) {
 std::vector<Pair> HeldChannel::seal() {
   memory().grants.unfinished.fetch_or(channel::Grants::kEnding);
   count_joins();
+  promised_.add(-promised_.amount());
   recalls_.reset();
   let_go_of_files();
   std::vector<Sealing::Part> parts = seal_slots(live_slots());

@@ -47,6 +47,8 @@ class HeldChannel {
     const to_local::Line& local;
     Sealing sealing{loop, local, file_errands};
     Clock::time_point network_changed{};  // the host's
+    // What the slots that guests may claim would add to the budget.
+    std::shared_ptr<Share> promised = std::make_shared<Share>(std::make_shared<Quota>(0));
   };
 
   // Who pays for a channel.
@@ -103,7 +105,11 @@ class HeldChannel {
 
   // Whether one more connection fits. Now and then it frees the slots that both ends have left.
   bool make_room();
-  [[nodiscard]] bool has_free_cell() const;
+  // Whether its guests can claim some more slots, which are paid for here if need be.
+  bool make_room_for_claims();
+  // Lets its guests claim the slots that are paid for, and as many more as would take so many bytes.
+  void promise_slots(int64_t most_bytes);
+  [[nodiscard]] bool can_pay_for_desk() const;
   // Takes note of the connections that have taken slots since the last call.
   void count_joins();
   // Gives the pair a slot, at once or when both sides have mapped the channel. `make_room` must agree.
@@ -151,6 +157,8 @@ class HeldChannel {
   void add_lease(const Lease& lease);
   // The bytes that so many slots in all would add to what the channel has paid for.
   [[nodiscard]] int64_t cost_of_slots(size_t slots) const;
+  // What the budget has left, beside all that has been promised.
+  [[nodiscard]] int64_t spare_bytes() const;
   [[nodiscard]] bool may_have_slots(size_t slots) const;
   void attach(const Pair& pair);
   // These keep Vm::slots.
@@ -170,6 +178,8 @@ class HeldChannel {
   std::shared_ptr<ChannelFile> file_;
   std::shared_ptr<Share> between_vms_;
   Claim control_;  // the pages before the pool
+  Claim promised_{commons_.promised};
+  uint32_t claimable_ = channel::kSlots;
   Claim descriptors_;
   Pool pool_;
   std::shared_ptr<SlotRecalls> recalls_;  // until the seal

@@ -54,7 +54,8 @@ void Parties::hear(to_broker::Found message) {
     }
   }
   channels_.adopt(message.name, std::move(message.file), std::move(desks));
-  if (has_two_names) channels_.seal_if([&](const HeldChannel& each) { return each.id() == message.name.id; });
+  if (has_two_names || (message.name.is_wide && !policy_.wide_families))
+    channels_.seal_if([&](const HeldChannel& each) { return each.id() == message.name.id; });
 }
 
 void Parties::end(Party& party) {
@@ -74,6 +75,7 @@ void Parties::dismiss(Vm& vm) {
 
 void Parties::enforce(Policy policy) {
   policy_ = std::move(policy);
+  channels_.set_wide_families(policy_.wide_families);
   local_(to_local::KeepPorts{policy_.ports, policy_.first_exchange});
   seal_forbidden();
   pairing_.retry_all();

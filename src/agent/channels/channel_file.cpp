@@ -33,9 +33,9 @@ void advise(Channel& memory, const BlockSet& blocks, int advice) {
 }  // namespace
 
 std::string ChannelName::text() const {
-  return fmt::format("{}:{}:{}:{}:{}:{}:{}:{}", channel::kMemfdPrefix, layout_version, id,
+  return fmt::format("{}:{}:{}:{}:{}:{}:{}:{}:{:d}", channel::kMemfdPrefix, layout_version, id,
                      fmt::join(pids, ":"), fmt::join(lanes, ":"), signer, fmt::join(netns, ":"),
-                     fmt::join(names, ":"));
+                     fmt::join(names, ":"), is_wide);
 }
 
 std::optional<ChannelName> ChannelName::parse(const std::string& text) {
@@ -47,7 +47,7 @@ std::optional<ChannelName> ChannelName::parse(const std::string& text) {
   fields >> prefix >> name.layout_version >> name.id >> name.pids[0] >> name.pids[1];
   if (!fields || prefix != channel::kMemfdPrefix) return std::nullopt;
   fields >> name.lanes[0] >> name.lanes[1] >> name.signer >> name.netns[0] >> name.netns[1];
-  fields >> name.names[0] >> name.names[1];
+  fields >> name.names[0] >> name.names[1] >> name.is_wide;
   return name;
 }
 

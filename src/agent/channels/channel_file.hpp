@@ -25,6 +25,7 @@ struct ChannelName {
   uint32_t signer = 0;              // LeaseSigner::id
   std::array<ino_t, 2> netns{};     // by side: the inode of its VM's namespace
   std::array<uint64_t, 2> names{};  // by side, if the guests take its slots by themselves
+  bool is_wide = false;             // its families were formed under `wide_families`
 
   [[nodiscard]] std::string text() const;
   static std::optional<ChannelName> parse(const std::string& text);

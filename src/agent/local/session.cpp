@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -14,6 +16,27 @@ namespace {
 
 // Unread answers, beyond which a guest whose VM has spent its quota is hung up on.
 constexpr size_t kToleratedLetters = 64;
+
+// Unread descriptors count against their sender's real user on the whole machine, whose other processes can
+// then pass none. A guest may sleep on them for any time. So the thread sends them under a real id that is in
+// nobody's range (systemd's UIDS-GIDS.md), and keeps its rights.
+class AsNobody {
+ public:
+  explicit AsNobody(bool is_needed) : is_changed_(is_needed && set_real_user(kUnusedId)) {}
+  AsNobody(const AsNobody&) = delete;
+  AsNobody& operator=(const AsNobody&) = delete;
+  ~AsNobody() {
+    if (is_changed_) set_real_user(0);
+  }
+
+ private:
+  static constexpr uid_t kUnusedId = INT32_MAX - 1;
+
+  // libc's would change every thread's.
+  static bool set_real_user(uid_t id) { return syscall(SYS_setresuid, id, -1, -1) == 0; }
+
+  bool is_changed_;
+};
 
 ino_t inode_of(const base::Descriptor& file) {
   struct stat status {};
@@ -121,6 +144,7 @@ void Session::flush() {
     std::vector<int> numbers;
     for (const auto& enclosure : letter.enclosures) numbers.push_back(enclosure->get());
     const auto bytes = std::span(letter.bytes).first(letter.size);
+    const AsNobody sender(!numbers.empty());
     // Any other failure means that the guest has gone, which the reading side will find.
     if (base::send_message(socket_.get(), bytes, numbers, MSG_DONTWAIT) < 0 && errno == EAGAIN) break;
     outbox_.pop_front();

@@ -235,7 +235,7 @@ base::Descriptor Process::borrow(int descriptor) const {
 }
 
 // A process whose first thread has ended lends only through another, which needs Linux 6.9.
-Lender::Lender(pid_t pid) {
+Lender::Lender(pid_t pid) : class_(pid) {
   constexpr int kOfThread = O_EXCL;  // PIDFD_THREAD
   const std::optional<Located> located = locate(pid);
   if (!located) return;
@@ -244,8 +244,10 @@ Lender::Lender(pid_t pid) {
 }
 
 base::Descriptor Lender::borrow(int descriptor) const {
-  return base::Descriptor(
+  base::Descriptor loan(
       static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0, BACKSTOP_AGENTS_TAKE)));
+  if (loan) class_.put_back();
+  return loan;
 }
 
 }  // namespace nearwire::agent

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "agent/processes/traffic_class.hpp"
 #include "base/descriptor.hpp"
 
 namespace nearwire::agent {
@@ -90,7 +91,7 @@ class Process {
 // Lends a process's sockets. A call waits while the process is in the middle of an exec.
 class Lender {
  public:
-  explicit Lender(const Process& process) : pidfd_(process.pidfd()) {}
+  explicit Lender(const Process& process) : pidfd_(process.pidfd()), class_(process.pid()) {}
   // It uses none of the caller's descriptors, and so may meet a later process with that id.
   explicit Lender(pid_t pid);
 
@@ -103,6 +104,7 @@ class Lender {
 
  private:
   base::Descriptor pidfd_;
+  TrafficClass class_;
 };
 
 // A socket-level option, or -1.

@@ -2,6 +2,7 @@
 
 #include <linux/prctl.h>
 
+#include "guest/link/mapping.hpp"
 #include "guest/link/session.hpp"
 
 namespace nearwire::guest {
@@ -78,6 +79,17 @@ uint8_t own_flags() {
   return sys(SYS_prctl, PR_GET_DUMPABLE, 0, 0, 0, 0) == 1 ? 0 : wire::Meet::kIsNotDumpable;
 }
 
+// The process may keep the channel mapped until its peers' runs are over, and the agent may be away. So it
+// sees to it itself that nobody writes there again.
+void close_if_shared(Mapping& mapping) {
+  channel::Channel& shared = *mapping.shared;
+  if (shared.later_desk_count[mapping.side].load() == 0) return;
+  shared.grants.unfinished.fetch_or(channel::Grants::kEnding);
+  for (channel::Slot& slot : std::span(shared.slots, channel::slots_ever_given(shared))) {
+    for (channel::Ring& ring : slot.ring) channel::seal(ring);
+  }
+}
+
 }  // namespace
 
 void count_towards_busy(uint64_t points) {
@@ -127,7 +139,9 @@ uint8_t desk_lane_for(uint32_t lane) {
 // Another thread could ask to meet before the change has taken effect.
 bool leave_family() {
   keeps_apart |= may_have_family || *channel::single_threaded == 0;
-  return std::exchange(may_have_family, false);
+  if (!std::exchange(may_have_family, false)) return false;
+  for (const MappingSet* set : {&live_mappings, &ended_mappings}) set->for_each(close_if_shared);
+  return true;
 }
 
 void forget_family() {

@@ -23,7 +23,8 @@ void ask_to_meet(uint64_t name, uint64_t netns, uint8_t lane, bool may_be_itself
 // The lane of the desk for a socket of that lane (bell_set.hpp). The first that is met shares lane 0's.
 uint8_t desk_lane_for(uint32_t lane);
 
-// Before a change of the process's rights, after which it has no family. True if the session must end.
+// Before a change of the process's rights, after which it has no family. It ends the rings of any channel
+// that it shares with siblings. True if the session must end.
 bool leave_family();
 // In the child of a fork.
 void forget_family();

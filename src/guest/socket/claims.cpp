@@ -31,12 +31,6 @@ bool is_beyond_claims(const Socket& socket, const Ticket& ticket) {
          has_port_for_tcp(ticket);
 }
 
-bool is_in_first_exchange(const Ticket& ticket) {
-  constexpr uint32_t kLongest = 64 << 10;
-  return mailbox->keeps_first_exchange.load() != 0 && (ticket.sent == 0 || ticket.taken == 0) &&
-         ticket.sent + ticket.taken < kLongest;
-}
-
 // A slot would carry nothing, and its unanswered probe would end the whole channel.
 bool is_stuck(const Socket& socket) {
   tcp_info info{};
@@ -153,7 +147,7 @@ Claim claim(Socket& socket, bool deserves_channel) {
   const Ticket ticket = ask_for_ticket(socket.descriptor, wire::Question::kSign);
   if (is_beyond_claims(socket, ticket)) return Claim::kNeedsAgent;
   const bool is_new_peer = std::exchange(socket.offering.peer, ticket.peers_name) != ticket.peers_name;
-  if (ticket.peers_name == 0 || is_in_first_exchange(ticket)) return Claim::kLater;
+  if (ticket.peers_name == 0 || is_in_first_exchange(ticket.sent, ticket.taken)) return Claim::kLater;
   if (ticket.is_plain == 0 && (needs_kernel(socket.descriptor) || is_rerouted(socket)))
     return Claim::kNeedsAgent;
   if (socket.flow.rerouting.was_seen.load()) return Claim::kNeedsAgent;
@@ -179,6 +173,12 @@ Claim claim(Socket& socket, bool deserves_channel) {
   if ((is_new_peer && note_stranger(ticket.peers_name, ticket.peers_netns)) || deserves_channel)
     ask_to_meet(ticket.peers_name, ticket.peers_netns, lane, eager);
   return !has_channel && is_answer_slow(ticket.peers_netns) ? Claim::kPostponed : Claim::kLater;
+}
+
+bool is_in_first_exchange(uint64_t sent, uint64_t received) {
+  constexpr uint64_t kLongest = 64 << 10;
+  return mailbox->keeps_first_exchange.load() != 0 && (sent == 0 || received == 0) &&
+         sent + received < kLongest;
 }
 
 bool is_slot_hidden(const Socket& socket) {

@@ -21,6 +21,9 @@ enum class Claim {
 // is not the first connection to that process.
 Claim claim(Socket& socket, bool deserves_channel);
 
+// Whether `tcp.first_exchange` keeps a connection on TCP that has carried so many bytes.
+bool is_in_first_exchange(uint64_t sent, uint64_t received);
+
 // The other side could hide the socket's slot from the agent, which would then never probe the connection.
 bool is_slot_hidden(const Socket& socket);
 

@@ -188,6 +188,10 @@ void hurry_if_busy(Offering& offering, size_t bytes) {
 void offer(Socket& socket) {
   wire::Offer message{};
   if (!begin_session() || !read_endpoint(SYS_getpeername, socket.descriptor, message.remote)) return;
+  if (tcp_info info{}; mailbox->keeps_first_exchange.load() != 0 &&
+                       get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+                       is_in_first_exchange(info.tcpi_bytes_sent, info.tcpi_bytes_received))
+    return;
   ask_for_ticket(socket.descriptor, wire::Question::kWithdraw);
   socket.offering.is_old = true;
   socket.offering.peer_hash = wire::hash_of_address(message.remote.address);

@@ -5,6 +5,8 @@
 // free once both have vacated it. A dead process never does, so its slots are never claimed again.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/channel/host.hpp"
 
 namespace nearwire::channel {
@@ -36,7 +38,8 @@ template <typename IsUsable>
 uint32_t claim_slot(const View& view, uint32_t side, uint64_t token, Desks desks, IsUsable is_usable) {
   Channel& channel = *view.channel;
   const uint64_t taken = Cell::of_token(token) | Cell::presence(side) | desks.in_cell(side);
-  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+  const uint32_t allowed = kSlots - std::min(channel.slots_withheld.load(), kSlots);
+  for (uint32_t slot = 0; slot < allowed; ++slot) {
     const Cell found{channel.cell(slot).load()};
     if (!found.is_free() || !is_usable(slot) || !channel.cell(slot).replace(found.word, taken)) continue;
     // The agent counts itself in before it looks whether an end has left.

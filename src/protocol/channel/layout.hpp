@@ -226,6 +226,7 @@ struct Channel {
   Atomic<uint32_t> later_desk_count[2];  // agent: how many each side has had beyond its first
   Doorbell doorbell[2 * kEarlyDesks];    // by desk, and then by side
   Demand demand;
+  Atomic<uint32_t> slots_withheld;  // agent: so many of the last may not be claimed, for the budget's sake
   Grants grants;
   Atomic<uint32_t> joins;  // diallers add to it, and the agent takes it for its totals
   // Agent: it adds to this when the network may no longer carry a connection (guest/socket/passage.hpp).

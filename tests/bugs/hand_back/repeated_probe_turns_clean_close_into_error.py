@@ -36,9 +36,9 @@ def inside(vm, *command):
 def main():
     inside("vm0", "sysctl", "net.ipv4.tcp_fin_timeout=2")
     CONTROL or inside("vm1", "ip", "rule", "add", "fwmark", "7", "table", "7")
+    inside("vm0", "nft", "table ip cut { chain input { type filter hook input priority 0; }; }")
     client, server = End("vm0"), End("vm1")
     connect(client, server)
-    inside("vm0", "nft", "table ip cut { chain input { type filter hook input priority 0; }; }")
     client("c.send(b'job')")
     need_ring_bytes(server)
     server("c = passed(c)\n0")

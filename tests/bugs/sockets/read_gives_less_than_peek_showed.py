@@ -7,7 +7,7 @@ In `control` the server does not shut down.
 """
 
 from rig.commands import nw
-from rig.pair import CONTROL, End, connect, need_ring_bytes, run
+from rig.pair import CONTROL, End, connect, need_ring_bytes, run, warm_onto_rings
 
 SIZE = 100_000
 
@@ -18,6 +18,7 @@ def main():
     for _ in range(20):
         server.tell("c.sendall(bytes(SIZE))"), client("time.sleep(0.01)\nc.recv(SIZE, socket.MSG_WAITALL)"), server.hear()
     nw("lab", "exec", "--plain", "vm1", "--", *"tc qdisc add dev eth0 root tbf rate 10mbit burst 4kb limit 8mb".split())
+    warm_onto_rings(client, server)
     server("c.sendall(bytes(SIZE))")
     shown = client("c.recv(SIZE, socket.MSG_PEEK | socket.MSG_WAITALL)")
     need_ring_bytes(client)
