@@ -75,7 +75,7 @@ class HeirSearch {
     const Heirs& heirs =
         heirs_.try_emplace(name.netns[dead.side], heirs_in(name.netns[dead.side])).first->second;
     auto work = [heirs, ends = std::move(ends), memory = std::move(memory)]() mutable {
-      recall_from_heirs(heirs, ends);
+      recall_from_heirs(heirs, ends, Peers::kComeLater);
       memory.reset();
     };
     const auto search = queue_.start(std::move(work));

@@ -84,10 +84,15 @@ bool owes_bytes(const SlotEnd& writer) {
          channel::has_unread(writer.outgoing());
 }
 
+// Of the peer's FIN or reset. The program's own shutdown for reading gives POLLRDHUP too.
 short events_of(int socket) {
   pollfd polled{socket, POLLRDHUP, 0};
   poll(&polled, 1, 0);
-  return polled.revents;
+  uint8_t state = 0;  // the first field of tcp_info
+  socklen_t size = sizeof state;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &size);
+  constexpr uint8_t kFinWait2 = 5;  // no earlier state has heard the peer's end
+  return state > kFinWait2 ? polled.revents : short{};
 }
 
 // The socket's events if its peer has died with no word. Behind a FIN that it meant to send, TCP gives EPIPE
@@ -182,10 +187,20 @@ bool has_executed(const Process& process, const std::vector<SlotEnd>& ends, ino_
          });
 }
 
-void take_over(int socket, const SlotEnd& dead) {
+bool is_peer_running(const SlotEnd& end) {
+  return end.peer().run() != Run::kNone && !end.peer().has_left() && !end.has_peer_died();
+}
+
+// An heir has no ring, and so would take its peer's death in a run for a reset. So if `later` is given, it
+// keeps its marks while that run lasts, and the end goes there. Unread bytes keep them anyway.
+void take_over(int socket, const SlotEnd& dead, std::vector<SlotEnd>* later) {
   const channel::RunWord found{dead.shared().run_word.load()};
   if (found.run() == Run::kWriterRecalls)
     dead.shared().run_word.replace(found.word, found.then(Run::kPartlyRecalled));
+  if (later != nullptr && is_peer_running(dead) && !channel::has_unread(dead.incoming()) &&
+      events_of(socket) == 0 && change_mark(socket, F_SETLK, F_WRLCK, wire::kRecallMark) &&
+      end_run(socket, dead))
+    return later->push_back(dead);
   settle(socket, dead, Scope::kSlot);  // an heir waits a moment for its peer's bytes
   refill_for_heirs(socket, dead);
 }
@@ -194,7 +209,7 @@ void take_over(int socket, const SlotEnd& dead) {
 using Inheritance = std::map<std::string, SlotEnd, std::less<>>;
 
 // A loan keeps a socket in its holder's epoll sets beyond its close, so a link is read first.
-void serve_heir(pid_t task, Inheritance& left) {
+void serve_heir(pid_t task, Inheritance& left, std::vector<SlotEnd>* later) {
   constexpr int kTries = 3;  // it may be moving a socket to another descriptor
   bool has_missed = true;
   for (int tries = 0; tries < kTries && std::exchange(has_missed, false); ++tries) {
@@ -205,11 +220,34 @@ void serve_heir(pid_t task, Inheritance& left) {
       if (!lender) lender.emplace(task);
       const SlotEnd& end = found->second;
       const Loan loan = with_loan(
-          *lender, end, [&](int socket) { take_over(socket, end); }, descriptor);
+          *lender, end, [&](int socket) { take_over(socket, end, later); }, descriptor);
       has_missed |= loan == Loan::kNeedless;
       if (loan == Loan::kMade) left.erase(found);
     });
   }
+}
+
+void serve_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends, std::vector<SlotEnd>* later) {
+  Inheritance left;
+  for (const SlotEnd& end : ends) {
+    if (const uint32_t inode = end.shared().shared_inode.load(); inode != 0 && is_in_slot(end))
+      left.emplace(fmt::format("socket:[{}]", inode), end);
+  }
+  if (left.empty()) return;
+  Residents candidates = heirs.get();
+  std::set<pid_t> asked;
+  const auto ask_newcomers = [&] {
+    for (auto next = candidates.tasks().rbegin(); next != candidates.tasks().rend() && !left.empty();
+         ++next) {
+      if (asked.insert(*next).second) serve_heir(*next, left, later);
+    }
+  };
+  // An heir may leave the socket to a child of its own meanwhile, as a daemon does.
+  with_own_descriptors([&] {
+    constexpr int kMostRounds = 8;
+    ask_newcomers();
+    for (int round = 0; round < kMostRounds && !left.empty() && candidates.update(); ++round) ask_newcomers();
+  });
 }
 
 }  // namespace
@@ -262,31 +300,17 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
   const SlotEnd& any = ends.front();
   if ((any.memory->header.state.load() & Header::kSealed) == 0)
     any.memory->desk(any.side, any.desk).state.fetch_or(channel::Desk::kDied);
-  if (known != nullptr) recall_from_heirs(known->heirs, ends);
+  if (known != nullptr) recall_from_heirs(known->heirs, ends, Peers::kAreBeingRecalled);
   return {};
 }
 
-void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends) {
-  Inheritance left;
-  for (const SlotEnd& end : ends) {
-    if (const uint32_t inode = end.shared().shared_inode.load(); inode != 0 && is_in_slot(end))
-      left.emplace(fmt::format("socket:[{}]", inode), end);
-  }
-  if (left.empty()) return;
-  Residents candidates = heirs.get();
-  std::set<pid_t> asked;
-  const auto ask_newcomers = [&] {
-    for (auto next = candidates.tasks().rbegin(); next != candidates.tasks().rend() && !left.empty();
-         ++next) {
-      if (asked.insert(*next).second) serve_heir(*next, left);
-    }
-  };
-  // An heir may leave the socket to a child of its own meanwhile, as a daemon does.
-  with_own_descriptors([&] {
-    constexpr int kMostRounds = 8;
-    ask_newcomers();
-    for (int round = 0; round < kMostRounds && !left.empty() && candidates.update(); ++round) ask_newcomers();
-  });
+void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends, Peers peers) {
+  std::vector<SlotEnd> later;
+  serve_heirs(heirs, ends, peers == Peers::kAreBeingRecalled ? &later : nullptr);
+  const Clock::time_point until = Clock::now() + 3 * kClosing;
+  while (std::ranges::any_of(later, is_peer_running) && Clock::now() < until)
+    std::this_thread::sleep_for(kFirstPause);
+  serve_heirs(heirs, later, nullptr);
 }
 
 }  // namespace nearwire::agent

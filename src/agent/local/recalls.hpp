@@ -32,8 +32,11 @@ struct Acquaintance {
 std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotEnd>& ends, Scope scope,
                                  const Acquaintance* known = nullptr);
 
+// Whether another errand ends the runs of some ends' peers meanwhile.
+enum class Peers { kAreBeingRecalled, kComeLater };
+
 // The same for the ends of a process that is proved dead, in a channel that is being sealed. It serves each
 // socket that a forked relative holds, so that the connection goes on, and borrows no other.
-void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends);
+void recall_from_heirs(const Heirs& heirs, const std::vector<SlotEnd>& ends, Peers peers);
 
 }  // namespace nearwire::agent

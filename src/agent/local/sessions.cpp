@@ -322,8 +322,9 @@ void Local::act(to_local::BeginSeal& message, Session& session) {
   if (!is_dead)
     return keep_recalling(rota_.loop(), session.site().errands, std::move(work),
                           std::chrono::milliseconds(1));
-  session.site().errands.add(
-      [work = std::move(work)] { recall_from_heirs(work->known.heirs, work->writers); });
+  session.site().errands.add([work = std::move(work)] {
+    recall_from_heirs(work->known.heirs, work->writers, Peers::kAreBeingRecalled);
+  });
 }
 
 void Local::act(to_local::EndSeal& message) {
