@@ -65,7 +65,7 @@ struct Flow {
   int64_t shown_at;       // when the writer was last shown progress
 
   // Under the sending turn.
-  Atomic<bool> awaits_dead_readers_end;  // which must read as a reset, so the socket keeps its slot (run.cpp)
+  Atomic<bool> awaits_dead_readers_end;  // whose FIN may stand for a reset, so the slot is kept (run.cpp)
   Peak sent;
   Burst burst;
   uint32_t send_buffer;   // its size at the last look, or UINT32_MAX if it is not to be widened

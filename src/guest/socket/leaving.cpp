@@ -232,8 +232,11 @@ void settle_at_end(Socket& socket) {
       socket.barrier != wire::Reason::kNone && !peers_stream_has_ended(tcp_state(socket.descriptor));
   lock_and_end_rings(socket, is_own_end ? Cause::kChoice : Cause::kKernelEnd);
   if (!is_run_unsettled(socket)) return;
-  const InTurn turn(socket, socket.out.turn);
-  insist_on_end_of_run(socket);
+  {
+    const InTurn turn(socket, socket.out.turn);
+    insist_on_end_of_run(socket);
+  }
+  if (!is_own_end) await_dead_readers_answer(socket);
 }
 
 // The agent's descriptor keeps the socket open, and resets it if that agent dies.

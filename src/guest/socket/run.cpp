@@ -99,10 +99,23 @@ void report_dead_reader(Socket& socket, int descriptor) {
       socket, error == 0 || error == EPIPE ? ECONNRESET : static_cast<int>(-as_reported(socket, -error)));
 }
 
-// For bytes that have been recalled unread. If a dead reader's FIN is late, the question stays open.
+// Whether the reader's process is dead, and its kernel has yet to show if an heir takes the recalled bytes. A
+// FIN is answer enough if there can be none.
+bool is_dead_readers_answer_late(const Socket& socket, int descriptor) {
+  tcp_info info{};
+  if (has_peer_announced_end(socket) || queued_bytes(descriptor, SIOCOUTQ) == 0 ||
+      !socket.mapping->has_peer_died(socket.slot_index) ||
+      !get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) ||
+      static_cast<uint32_t>(info.tcpi_bytes_acked) != own_end(socket).given.load())
+    return false;
+  const auto state = static_cast<TcpState>(info.tcpi_state);
+  return !peers_stream_has_ended(state) ||
+         (state != TcpState::kClosed && peers_end(socket).may_have_heir() && !has_written_behind_end(socket));
+}
+
+// For bytes that have been recalled unread.
 void look_for_dead_reader(Socket& socket, int descriptor) {
-  const bool is_late = !has_peer_announced_end(socket) && queued_bytes(descriptor, SIOCOUTQ) != 0 &&
-                       has_peer_died_alone(socket) && (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) == 0;
+  const bool is_late = is_dead_readers_answer_late(socket, descriptor);
   if (!is_late && has_reader_died_on_bytes(socket, descriptor)) report_dead_reader(socket, descriptor);
   socket.flow.awaits_dead_readers_end.store(is_late);
 }
@@ -183,6 +196,21 @@ Recall end_run(Socket& socket) {
   if (has_bytes) look_for_dead_reader(socket, descriptor);
   socket.out.has_run = false;
   return Recall::kDone;
+}
+
+// An event loop would wait for each of its sockets in turn, so after one wait in vain it makes none for long.
+void await_dead_readers_answer(Socket& socket) {
+  constexpr int64_t kPause = 10 * kSecond;
+  static constinit Atomic<int64_t> not_before;
+  for (Patience patience; socket.flow.awaits_dead_readers_end.load();) {
+    const bool is_in_vain = rough_now() < not_before.load() || !patience.nap();
+    const InTurn turn(socket, socket.out.turn);
+    if (socket.flow.awaits_dead_readers_end.load()) look_for_dead_reader(socket, socket.descriptor);
+    if (!is_in_vain || !socket.flow.awaits_dead_readers_end.load()) continue;
+    if (patience.spent() != 0) not_before.store(rough_now() + kPause);
+    report_dead_reader(socket, socket.descriptor);
+    socket.flow.awaits_dead_readers_end.store(false);
+  }
 }
 
 void abandon_run(Socket& socket) {

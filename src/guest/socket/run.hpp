@@ -20,6 +20,10 @@ Recall end_run(Socket& socket);
 // For a run that cannot be ended. The connection fails visibly.
 void abandon_run(Socket& socket);
 
+// With no lock held, before a read gives the peer's FIN. That may be an heir's half-close, or follow a death
+// on bytes that have been recalled since. If the peer's kernel does not tell within a second, the read fails.
+void await_dead_readers_answer(Socket& socket);
+
 // The rest need no lock.
 
 // Whether this guest has yet to see its last run end, and to learn whether its reader died on those bytes.
