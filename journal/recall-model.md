@@ -11,7 +11,7 @@ rings (137 s). Most of them differed only in values that nothing would read agai
 
 - The count of changes in the run's word became one bit for each party: whether the word is still what that party saw.
   That is all that a compare-and-swap learns from the count. The model therefore does not show the real count's wrapping,
-  which takes 32 changes between one party's load and its swap.
+  which takes 2^29 changes between one party's load and its swap. It used to take 32, which sixteen tries of a recall with no room could make, so the word now has 32 bits.
 - A killed writer jumps to its end and clears its variables. Before, it stayed wherever it was, with all of them.
 - The agent and its successor are one process that starts again.
 - A recall clears each variable after its last use.

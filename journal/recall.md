@@ -58,7 +58,8 @@ the kernel's socket therefore gets the next bytes, waits or fails, and need know
 
 - A run begins only when TCP is empty, and a ring holds no more than its socket's send buffer takes. So a recall does not wait for the reader.
 - During a run the socket is set to reset on close. So a writer that is killed sends no FIN ahead of its ring's bytes.
-  A guest that reads those bytes in place turns the reset into an end of file, if it can prove that the writer was killed with nothing unread.
+  A guest that reads those bytes in place turns the reset into an end of file, if it can [prove](endings.md) that the writer was killed with nothing unread.
+- The reader [keeps recalled bytes](keeping-recalled-bytes.md) until its own kernel has them, and reads the rest in place if its socket closes first.
 - The agent recalls a ring by borrowing its writer's socket. It does so when it seals a channel, when a guest asks, and when a ring's
   unread bytes have stood still for one to two seconds. The kernel's count of bytes tells how far a recall has come, so anybody can finish one.
 - A killed writer's ring is recalled from the descriptor of a forked child, if it has one. Otherwise its reader takes those bytes in place.

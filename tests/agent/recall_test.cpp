@@ -111,7 +111,7 @@ TEST_F(Recall, AFullSendBufferHoldsUpNoDeparture) {
 TEST_F(Recall, AnEmptyRingOnlyLosesItsLinger) {
   write_to_ring(client_seat(), connection.client, "");
   write_to_ring(server_seat(), connection.server, "");
-  server_seat().end().always_resets.store(1);
+  server_seat().end().ending.store(channel::Ending::kResets);
   host.agent.call("drain");
   EXPECT_EQ(state(), Header::kSealed);
   EXPECT_FALSE(resets_on_close(connection.client) || is_frozen(client_seat().outgoing()));

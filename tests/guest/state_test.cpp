@@ -6,6 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "protocol/channel/end.hpp"
+
 namespace nearwire::guest {
 namespace {
 
@@ -45,6 +47,17 @@ TEST(State, AConnectionMovesUpAndComesBack) {
   EXPECT_EQ(after(kClosed, {Event::kOpen, Event::kOffer, Event::kTakeSlot}), kRing);
   EXPECT_EQ(after(kRing, {Event::kSeal, Event::kEmptied, Event::kOffer, Event::kTakeSlot}), kRing);
   EXPECT_EQ(after(kRing, {Event::kBirth}), kFresh);
+}
+
+// A recall that finds no room changes the word twice at each try, while another party may be about to swap
+// it.
+TEST(State, ARunsWordDoesNotComeRoundInAMillionChanges) {
+  const channel::RunWord first{channel::RunWord{}.then(channel::Run::kAgentRecalls)};
+  channel::RunWord now = first;
+  for (int changes = 0; changes < 1'000'000; ++changes) {
+    now.word = now.then(channel::Run::kAgentRecalls);
+    ASSERT_NE(now.word, first.word);
+  }
 }
 
 TEST(State, EveryStateIsReachedAndEveryEventDoesSomething) {

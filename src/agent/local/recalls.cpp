@@ -57,8 +57,7 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
 
   void reset() const {
     const sockaddr nowhere{AF_UNSPEC, {}};
-    if (connect(socket_, &nowhere, sizeof nowhere) != 0)
-      writer_.always_resets.store(channel::End::kFinIsReset);
+    if (connect(socket_, &nowhere, sizeof nowhere) != 0) writer_.fate.store(channel::Fate::kFinIsReset);
     shutdown(socket_, SHUT_RDWR);
   }
 

@@ -103,6 +103,10 @@ void take_plain_options(Socket& socket, const wire::Ticket& ticket) {
   set_ring_limit_by(socket, ticket.send_buffer, false, 0);
 }
 
+channel::Ending ending_by(const linger& programs) {
+  return programs.l_onoff != 0 && programs.l_linger == 0 ? channel::Ending::kResets : channel::Ending::kPlain;
+}
+
 // Counts of zero need no proof that TCP is empty.
 void take_counts(Socket& socket, const wire::Ticket& ticket) {
   Rerouting& rerouting = socket.flow.rerouting;
@@ -161,7 +165,7 @@ void load_linger(Socket& socket) {
   linger& programs = socket.options.on_close;
   get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs);
   if (socket.slot.load() == nullptr) return;
-  own_end(socket).always_resets.store(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
+  own_end(socket).ending.store(ending_by(programs));
 }
 
 void announce_heirs(Socket& socket) {
@@ -214,8 +218,7 @@ void enter_slot(Socket& socket, Mapping& mapping, uint32_t slot_index, const wir
   channel::End& own = own_end(socket);
   own.descriptor.store(socket.descriptor);
   own.has_dialled.store_release(ticket != nullptr ? ticket->has_dialled : socket.holders.dials() ? 1 : 0);
-  const linger& programs = socket.options.on_close;
-  own.always_resets.store_release(programs.l_onoff != 0 && programs.l_linger == 0 ? 1 : 0);
+  own.ending.store_release(ending_by(socket.options.on_close));
   own.hold.store(channel::Hold::kAttached);
   mapping.sockets.set(slot_index, &socket);
   socket.slot.store(&slot);

@@ -145,7 +145,7 @@ bool leave_rest_in_ring(Socket& socket) {
       socket.mapping->may_be_parted(socket.slot_index) || found.run() != Run::kPartlyRecalled ||
       !own.run_word.replace(found.word, found.then(Run::kStranded)))
     return false;
-  own.always_resets.replace(0, channel::End::kResetIsFin);
+  own.ending.replace(channel::Ending::kPlain, channel::Ending::kResetIsFin);
   return true;
 }
 

@@ -59,6 +59,11 @@ bool may_have_chosen_reset(Socket& socket) {
   return peers.is_reset_in_doubt();
 }
 
+// Such a reset may come from a crashed VM's next run, unless the agent has seen that VM outlive the peer.
+bool may_answer_probe(const Socket& socket) {
+  return peers_end(socket).fate.load() != channel::Fate::kKilled && has_unanswered_probe(socket.descriptor);
+}
+
 void end_rings_at_next_call(Socket& socket) {
   if (socket.slot.load() == nullptr || socket.has(Fact::kKernelHasEnded)) return;
   socket.note(Fact::kKernelHasEnded);
@@ -90,7 +95,6 @@ bool has_written_behind_end(const Socket& socket) {
   return ended_at != 0 && stamp_of(socket.out.ring.ring()) > ended_at;
 }
 
-// A reset that answers a probe may come from a crashed VM's successor.
 bool has_peer_closed(Socket& socket) {
   if (socket.has(Fact::kPeerHasClosed)) return true;
   channel::Slot* slot = socket.slot.load();
@@ -99,8 +103,8 @@ bool has_peer_closed(Socket& socket) {
     return false;
   const channel::End& peers = peers_end(socket);
   if (peers.run() == Run::kNone || !has_peer_read_everything(socket, *slot)) return false;
-  if (peers.always_resets.load() != channel::End::kResetIsFin &&
-      (peers.has_left() || has_unanswered_probe(socket.descriptor) || has_had_others_bytes(socket) ||
+  if (peers.ending.load() != channel::Ending::kResetIsFin &&
+      (peers.has_left() || may_answer_probe(socket) || has_had_others_bytes(socket) ||
        !socket.mapping->has_peer_been_killed(socket.slot_index) || may_have_chosen_reset(socket)))
     return false;
   socket.note(Fact::kPeerHasClosed);

@@ -56,7 +56,8 @@ void put_linger_back(int descriptor, const linger& programs) {
 void reset_connection(Socket& socket, int descriptor) {
   const TcpState state = tcp_state(descriptor);
   // The peer must not take this for a death, if the process then ends with its run open.
-  if (socket.slot.load() != nullptr && !socket.has(Fact::kWasReset)) own_end(socket).always_resets.store(1);
+  if (socket.slot.load() != nullptr && !socket.has(Fact::kWasReset))
+    own_end(socket).ending.store(channel::Ending::kResets);
   keep_own_name(socket, descriptor);
   // On a blocking socket, that question would wait for the handshake of a refill that has failed.
   if (state == TcpState::kClosed || state == TcpState::kSynSent || connect_to_nothing(descriptor) == -EISCONN)
@@ -71,14 +72,13 @@ void reset_connection(Socket& socket, int descriptor) {
   drop_maps_bytes(descriptor);
   const bool has_error = is_disconnected && is_reset_by_disconnect(state);
   if (!is_disconnected && socket.slot.load() != nullptr)
-    own_end(socket).always_resets.store(channel::End::kFinIsReset);
+    own_end(socket).ending.store(channel::Ending::kFinIsReset);
   if (has_error || !is_disconnected) sys(SYS_shutdown, descriptor, SHUT_RDWR);
   if (!has_error && !socket.has(Fact::kHasFailed)) hold_taken_error(socket, ECONNRESET);
 }
 
 void learn_of_reset_by_fin(Socket& socket) {
-  if (peers_end(socket).always_resets.load() == channel::End::kFinIsReset && socket.error.load() == 0 &&
-      !socket.has(Fact::kHasFailed))
+  if (peers_end(socket).is_fin_a_reset() && socket.error.load() == 0 && !socket.has(Fact::kHasFailed))
     hold_taken_error(socket, ECONNRESET);
 }
 

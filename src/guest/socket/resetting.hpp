@@ -25,7 +25,7 @@ void put_linger_back(int descriptor, const linger& programs);
 // Drops the connection with a reset. Every holder then reads an error, and never a clean end, even one
 // outside Nearwire.
 void reset_connection(Socket& socket, int descriptor);
-// With a slot. Holds the error of a peer that could not send its reset (End::kFinIsReset).
+// With a slot. Holds the error of a peer that could not send its reset (Ending::kFinIsReset).
 void learn_of_reset_by_fin(Socket& socket);
 
 // Puts an unconnected socket, which fails every call, in a descriptor's place. The connection's other holders

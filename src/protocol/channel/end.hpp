@@ -33,58 +33,76 @@ enum class Run : uint8_t { kNone, kRunning, kWriterRecalls, kAgentRecalls, kPart
 
 // A Run, and above it a count of its changes. So nobody takes a living agent's recall for a dead one's.
 struct RunWord {
-  static constexpr uint8_t kStep = 8;
+  static constexpr uint32_t kStep = 8;
 
-  uint8_t word;
+  uint32_t word;
 
   [[nodiscard]] Run run() const { return static_cast<Run>(word % kStep); }
-  [[nodiscard]] uint8_t then(Run next) const {
-    return (word / kStep + 1) * kStep + static_cast<uint8_t>(next);
+  [[nodiscard]] uint32_t then(Run next) const {
+    return (word / kStep + 1) * kStep + static_cast<uint32_t>(next);
   }
 };
 
-// What the agent has found of an end that died in a run. It stores this once, before it draws any reset.
+// A socket's kernel knows nothing of rings, so its FIN or reset may stand for the other. The end's guest says
+// what it means to do in an Ending, and the agent what it has found in a Fate. Each is its field's only
+// writer. The peer's guest goes by the first row that fits, and otherwise believes its kernel
+// (journal/endings.md).
+//
+//   Came     Ending       Fate         And                                           Stands for
+//   a FIN    kFinIsReset  any                                                        a reset
+//   a FIN    any          kFinIsReset                                                a reset
+//   a FIN    any          any          the end died on bytes in its ring             a reset
+//   a reset  kResetIsFin  any          the end had read all                          a FIN
+//   a reset  kPlain       kKilled      the end died in a run, and had read all       a FIN
+//   a reset  kPlain       kUnjudged    the same, and the reset came with that death  a FIN
+//
+// Header::kCrashed rules out the last two.
+enum class Ending : uint8_t {
+  kPlain,
+  kResets,      // the program has asked for a reset on close, or the guest has reset the connection
+  kFinIsReset,  // the kernel refuses to disconnect a socket that has its TLS layer
+  kResetIsFin,  // the program has closed the socket, whose kernel had no room for the rest of the ring
+};
+
+// It is stored before the agent draws any reset, or sends that FIN.
 enum class Fate : uint8_t {
   kUnjudged,
-  kKilled,   // its reset came with the death, or it had no heir and its VM has outlived it
-  kInDoubt,  // a reset may be an heir's, or come from the next run of a crashed VM
+  kKilled,      // its reset came with the death, or it had no heir and its VM has outlived it
+  kInDoubt,     // a reset may be an heir's, or come from the next run of a crashed VM
+  kFinIsReset,  // as for an Ending, in the agent's recall
 };
 
 // A flag is set if it is not 0.
 struct End {
-  // For `always_resets`. The kernel refuses to disconnect a socket that has its TLS layer, so a party that
-  // must reset one can only send a FIN. It stores this first, and the peer's guest gives the error.
-  static constexpr uint8_t kFinIsReset = 2;
-  // The same. Its program has closed the socket, whose kernel had no room for the rest of the ring. The reset
-  // stands for a FIN behind those bytes.
-  static constexpr uint8_t kResetIsFin = 4;
-
   Atomic<Hold> hold;
-  Atomic<uint8_t> run_word;
+  Atomic<Fate> fate;
   // Agent: it has the socket for a moment. It sets this and then looks for Hold::kLeft, and a guest that
   // leaves does the two the other way round. So as a rule no loan outlasts the program's own close.
   Atomic<uint8_t> is_borrowed;
   // Guest: it sleeps for a moment on its outgoing ring's `consumed`. The reader that clears this wakes it.
   Atomic<uint8_t> awaits_room;
-  Atomic<uint8_t> has_dialled;    // guest: this end began the connection
-  Atomic<uint8_t> always_resets;  // guest: the program itself has asked for a reset on close
-  Atomic<uint8_t> has_ended;      // guest: it is about to close or shut down, and has set `ended_at`
-  Atomic<uint8_t> taken_error;    // agent: an errno that its recall has taken from the socket
-  Atomic<int32_t> descriptor;     // of the socket in its process. Set by the agent, kept current by the guest
-  Atomic<uint32_t> given;         // guest: the kernel's count of the bytes given to TCP, as the run began
-  uint64_t cookie;                // SO_COOKIE of the socket. Set by the agent
-  uint16_t ports[2];              // agent: the socket's own port and its peer's
-  Atomic<uint32_t> ended_at;      // guest: it only orders the peer's events
-  uint64_t proof;                 // agent: lets its successor check that an agent wrote the rest
+  Atomic<uint8_t> has_dialled;  // guest: this end began the connection
+  Atomic<Ending> ending;
+  Atomic<uint8_t> has_ended;    // guest: it is about to close or shut down, and has set `ended_at`
+  Atomic<uint8_t> taken_error;  // agent: an errno that its recall has taken from the socket
+  Atomic<int32_t> descriptor;   // of the socket in its process. Set by the agent, kept current by the guest
+  Atomic<uint32_t> given;       // guest: the kernel's count of the bytes given to TCP, as the run began
+  uint64_t cookie;              // SO_COOKIE of the socket. Set by the agent
+  uint16_t ports[2];            // agent: the socket's own port and its peer's
+  Atomic<uint32_t> ended_at;    // guest: it only orders the peer's events
+  uint64_t proof;               // agent: lets its successor check that an agent wrote the rest
   // Guest, before a forked relative can hold the socket: its inode, by which the agent finds an heir. While
   // it is 0, the socket closes when the guest's process dies.
   Atomic<uint32_t> shared_inode;
-  Atomic<Fate> fate;
+  Atomic<uint32_t> run_word;
 
   [[nodiscard]] Run run() const { return RunWord{run_word.load()}.run(); }
   [[nodiscard]] bool has_left() const { return hold.load() == Hold::kLeft; }
   [[nodiscard]] bool may_have_heir() const { return shared_inode.load() != 0; }
-  [[nodiscard]] bool has_chosen_reset() const { return always_resets.load() != 0; }
+  [[nodiscard]] bool has_chosen_reset() const { return ending.load() != Ending::kPlain; }
+  [[nodiscard]] bool is_fin_a_reset() const {
+    return ending.load() == Ending::kFinIsReset || fate.load() == Fate::kFinIsReset;
+  }
   // Of a dead end: whether its reset may be anything but the work of its death.
   [[nodiscard]] bool is_reset_in_doubt() const {
     const Fate found = fate.load();

@@ -40,11 +40,12 @@ inline void reset_slot(const View& view, uint32_t slot) {
   channel.slots[slot] = Slot{};
   for (uint32_t side = 0; side < 2; ++side) {
     End& end = channel.end(slot, side);
-    for (auto* flag : {&end.run_word, &end.awaits_room, &end.has_dialled, &end.always_resets, &end.has_ended,
-                       &end.taken_error})
+    for (auto* flag : {&end.awaits_room, &end.has_dialled, &end.has_ended, &end.taken_error})
       flag->store_release(0);
     end.ended_at.store_release(0);
     end.shared_inode.store_release(0);
+    end.run_word.store_release(0);
+    end.ending.store_release(Ending::kPlain);
     end.fate.store_release(Fate::kUnjudged);
     end.hold.store(Hold::kGranted);
   }
