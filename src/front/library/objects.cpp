@@ -111,18 +111,19 @@ long missing_function() {
 
 constinit Libc libc{};
 
-// Nothing replaces the function that gives glibc's version, so it shows which object is glibc.
+// A sanitizer replaces `dl_iterate_phdr`, and a shim may replace glibc's version. Only glibc has both.
 bool find_libc() {
   libc = {dl_iterate_phdr, getauxval};
   for (const link_map* object = is_glibc() ? _r_debug.r_map : nullptr; object != nullptr;
        object = object->l_next) {
     const Symbols symbols(*object);
-    if (symbols.find(Hidden("gnu_get_libc_version")) == nullptr) continue;
-    libc = {reinterpret_cast<decltype(&dl_iterate_phdr)>(symbols.find(Hidden("dl_iterate_phdr"))),
+    void* const iterate = symbols.find(Hidden("dl_iterate_phdr"));
+    if (iterate == nullptr || symbols.find(Hidden("gnu_get_libc_version")) == nullptr) continue;
+    libc = {reinterpret_cast<decltype(&dl_iterate_phdr)>(iterate),
             reinterpret_cast<decltype(&getauxval)>(symbols.find(Hidden("getauxval")))};
     break;
   }
-  return libc.dl_iterate_phdr != nullptr && libc.getauxval != nullptr;
+  return libc.dl_iterate_phdr != nullptr;
 }
 
 bool holds(const dl_phdr_info& object, uintptr_t address) {
@@ -146,7 +147,7 @@ bool is_imported(const Hidden& function) {
 }
 
 void* Hidden::get() {
-  if (address == nullptr && (libc.getauxval != nullptr || find_libc())) look_up({this, 1});
+  if (address == nullptr && (libc.dl_iterate_phdr != nullptr || find_libc())) look_up({this, 1});
   return address != nullptr ? address : reinterpret_cast<void*>(missing_function);
 }
 

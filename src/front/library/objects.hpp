@@ -30,7 +30,7 @@ namespace nearwire::front {
 // The C library's own definitions of the functions that this library calls.
 struct Libc {
   decltype(&::dl_iterate_phdr) dl_iterate_phdr;
-  decltype(&::getauxval) getauxval;
+  decltype(&::getauxval) getauxval;  // null before glibc 2.16, whose programs stay on TCP
 };
 [[gnu::visibility("hidden")]] extern Libc libc;
 
