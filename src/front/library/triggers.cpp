@@ -131,6 +131,17 @@ void* watch_shell(const long* /*arguments*/) {
   return must_route_programs() ? reinterpret_cast<void*>(unseen) : nullptr;
 }
 
+// A program that asks whether its libc has such a function finds the trigger, so that must work in any libc.
+// The guest sees the calls that libc's `syscall` makes.
+template <Hidden& hidden, long kNumber, Hidden& any_call>
+void* watch_for_lack(const long* /*arguments*/) {
+  long (*const stand_in)(long, long, long, long, long) = [](auto... arguments) {
+    return reinterpret_cast<decltype(&syscall)>(any_call.get())(kNumber, arguments...);
+  };
+  hidden.get();
+  return hidden.address == nullptr ? reinterpret_cast<void*>(stand_in) : nullptr;
+}
+
 bool note_vfork(const long* /*arguments*/) {
   vfork_parent = sys(SYS_getpid);
   return false;
@@ -183,6 +194,11 @@ nearwire_pull_\name:
   }                                                                                   \
   asm("export_trigger " #name)
 
+// Code that would miss the triggers.
+NEARWIRE_TRIGGER(dlopen, loads_unseen_code);
+NEARWIRE_TRIGGER(dlmopen, always);
+NEARWIRE_TRIGGER(syscall, call_needs_guest);
+
 // Threads.
 NEARWIRE_TRIGGER(pthread_create, always);
 NEARWIRE_TRIGGER(thrd_create, always);
@@ -195,7 +211,7 @@ NEARWIRE_TRIGGER(posix_spawnp, spawns_with_library, watch_spawn<hidden_posix_spa
 NEARWIRE_TRIGGER(system, always, watch_shell<hidden_system>);
 NEARWIRE_TRIGGER(popen, always, watch_shell<hidden_popen>);
 NEARWIRE_TRIGGER(wordexp, always, watch_shell<hidden_wordexp>);
-NEARWIRE_TRIGGER(execveat, always);
+NEARWIRE_TRIGGER(execveat, always, watch_for_lack<hidden_execveat, SYS_execveat, hidden_syscall>);
 
 // Sockets, and the sets that may come to watch them.
 NEARWIRE_TRIGGER(socket, makes_tcp_socket);
@@ -203,16 +219,11 @@ NEARWIRE_TRIGGER(accept, always);
 NEARWIRE_TRIGGER(accept4, always);
 NEARWIRE_TRIGGER(recvmsg, always);
 NEARWIRE_TRIGGER(recvmmsg, always);
-NEARWIRE_TRIGGER(pidfd_getfd, always);
+NEARWIRE_TRIGGER(pidfd_getfd, always, watch_for_lack<hidden_pidfd_getfd, SYS_pidfd_getfd, hidden_syscall>);
 NEARWIRE_TRIGGER(epoll_create, always);
 NEARWIRE_TRIGGER(epoll_create1, always);
 NEARWIRE_TRIGGER(select, may_overrun_sets);
 NEARWIRE_TRIGGER(pselect, may_overrun_sets);
-
-// Code that would miss the triggers.
-NEARWIRE_TRIGGER(dlopen, loads_unseen_code);
-NEARWIRE_TRIGGER(dlmopen, always);
-NEARWIRE_TRIGGER(syscall, call_needs_guest);
 
 // After this, /proc and the libraries' files may be out of reach.
 NEARWIRE_TRIGGER(chroot, always);
