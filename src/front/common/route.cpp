@@ -75,6 +75,12 @@ bool is_plain_executable(const char* path) {
          sys(SYS_getxattr, path, "security.capability", 0, 0) < 0;
 }
 
+// Landlock, fanotify and a file's writers refuse only an exec's own open. Since Linux 6.8 that comes before
+// the arguments are read, and these cannot be.
+bool kernel_would_run(const char* path) {
+  return is_plain_executable(path) && sys(SYS_execve, path, -1L, -1L) == -EFAULT;
+}
+
 // The loader gives the program its path, and after exec these name something else.
 bool changes_with_exec(std::string_view path) {
   return path.starts_with("/proc/") || (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
@@ -85,7 +91,7 @@ bool wants_loader(const ElfFile& program, bool all_programs) {
   if (program.segment(PT_INTERP) == nullptr) return program.header().e_shnum != 0;
   char linker[256];
   if (!program.read_interpreter(linker)) return false;
-  return (all_programs || program.is_go()) && is_plain_executable(linker);
+  return (all_programs || program.is_go()) && kernel_would_run(linker);
 }
 
 struct Need {
@@ -99,7 +105,7 @@ Need need_of(const char* executed, const char* path, const ElfFile& program, con
   if (!program.valid()) return {};
   if (std::string_view(path).ends_with(kLoaderName)) return {.library = true, .is_loader = true};
   const auto can_be_loaded = [](const char* file) {
-    return !changes_with_exec(file) && is_plain_executable(file);
+    return !changes_with_exec(file) && kernel_would_run(file);
   };
   return {.loader = !settings.no_programs && wants_loader(program, settings.all_programs) &&
                     can_be_loaded(path) && (executed == path || can_be_loaded(executed)) &&
