@@ -108,6 +108,17 @@ bool names_own(std::string_view name, std::string_view path, const guest::Call& 
   });
 }
 
+// As a program does that starts itself under another name, by a link to /proc/self/exe.
+bool executes_loader_unawares(std::string_view path, const guest::Call& call) {
+  const bool is_at = call.number == SYS_execveat;
+  if ((!is_at && call.number != SYS_execve) || path.empty() || path.ends_with(kLoaderName)) return false;
+  struct stat named = {};
+  struct stat own = {};
+  return sys(SYS_newfstatat, is_at ? call.arg[0] : AT_FDCWD, path.data(), &named, is_at ? call.arg[4] : 0) ==
+             0 &&
+         sys(SYS_newfstatat, AT_FDCWD, "/proc/self/exe", &own, 0) == 0 && is_same_file(named, own);
+}
+
 guest::Call with_path(guest::Call call, const char* path) {
   call.arg[path_argument(call.number)] = guest::word(path);
   return call;
@@ -194,7 +205,7 @@ std::optional<long> disguise(const guest::Call& call) {
   if (!takes_path(call.number)) return {};
   const std::string_view path =
       text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]), can_copy);
-  if (follows_link(call) && names_own("exe", path, call)) {
+  if ((follows_link(call) && names_own("exe", path, call)) || executes_loader_unawares(path, call)) {
     for (;;) {
       const int kept = guest::program_file;  // which another thread may move
       const long result = make_on_own_file(call);
