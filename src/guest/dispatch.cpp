@@ -480,8 +480,9 @@ long dispatch(const Call& call) {
 // Libraries probe for seccomp with calls that must fail.
 bool installs_filter(const Call& call) {
   if (call.number == SYS_prctl) {
-    return static_cast<int>(call.arg[0]) == PR_SET_SECCOMP &&
-           (call.arg[1] == SECCOMP_MODE_STRICT || call.arg[2] != 0);
+    const int option = static_cast<int>(call.arg[0]);
+    return (option == PR_SET_SECCOMP && (call.arg[1] == SECCOMP_MODE_STRICT || call.arg[2] != 0)) ||
+           (option == PR_SET_SYSCALL_USER_DISPATCH && call.arg[1] != PR_SYS_DISPATCH_OFF);
   }
   const auto operation = static_cast<uint32_t>(call.arg[0]);
   return call.number == SYS_seccomp &&

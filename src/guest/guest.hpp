@@ -54,7 +54,7 @@ void after_failed_exec();
 // Before its main thread ends, which the others may outlive.
 void before_main_thread_exits();
 
-// Whether the call would give the process a seccomp filter.
+// Whether the call would give the process a seccomp filter, or turn on Syscall User Dispatch.
 bool installs_filter(const Call& call);
 // Whether it has been given one. The guest then makes no system call of its own.
 bool is_sandboxed();

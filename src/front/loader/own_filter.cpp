@@ -2,6 +2,7 @@
 
 #include <linux/audit.h>
 #include <linux/filter.h>
+#include <linux/prctl.h>
 #include <linux/seccomp.h>
 
 #include <csignal>
@@ -55,13 +56,14 @@ bool allows(std::span<const sock_filter> filter, uint32_t number) {
   return false;
 }
 
-// Empty in strict mode, and if it is not known to be readable.
+// Empty in strict mode, for Syscall User Dispatch, and if it is not known to be readable.
 std::span<const sock_filter> filter_of(const guest::Call& call) {
-  const bool is_strict = call.number == SYS_prctl
-                             ? call.arg[1] == SECCOMP_MODE_STRICT
-                             : static_cast<uint32_t>(call.arg[0]) == SECCOMP_SET_MODE_STRICT;
+  const bool has_none =
+      call.number == SYS_prctl
+          ? static_cast<int>(call.arg[0]) != PR_SET_SECCOMP || call.arg[1] == SECCOMP_MODE_STRICT
+          : static_cast<uint32_t>(call.arg[0]) == SECCOMP_SET_MODE_STRICT;
   const auto* program = guest::pointer<const sock_fprog>(call.arg[2]);
-  if (is_strict || !can_read(program) || program->len == 0) return {};
+  if (has_none || !can_read(program) || program->len == 0) return {};
   const std::span filter(program->filter, program->len);
   for (size_t at = 0; at < filter.size(); at += kPage / sizeof(sock_filter)) {
     if (!can_read(&filter[at])) return {};
