@@ -240,6 +240,9 @@ function nearwire_enter_exit
   jne .Lpass
   cmp nearwire_main_thread(%rip), %r11
   je nearwire_enter_slow
+  cmpb $0, THREAD_IS_TAKEN(%r11)
+  je .Lpass
+  lock decl nearwire_taken_records(%rip)
   movb $0, THREAD_IS_TAKEN(%r11)
   jmp *%rcx
 

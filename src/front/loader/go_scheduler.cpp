@@ -80,10 +80,7 @@ bool end_busy_spell(int64_t now) {
 
 // A thread in any other call could come back unseen.
 bool do_all_sleep() {
-  int threads = 0;
-  for (const Thread* each = guest::newest_thread(); each != nullptr; each = each->older)
-    threads += each->is_taken ? 1 : 0;
-  return sleepers.load() + 1 == threads;
+  return sleepers.load() + 1 == guest::count_of_taken_records();
 }
 
 void set_watchdog(int64_t now) {

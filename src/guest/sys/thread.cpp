@@ -10,6 +10,9 @@ namespace nearwire::guest {
 
 bool nearwire_wakes_may_be_owed;
 Thread* nearwire_main_thread;
+extern "C" {
+Atomic<int> nearwire_taken_records;  // which nearwire_enter_exit counts down too
+}
 
 namespace {
 
@@ -36,6 +39,7 @@ Thread* renew(Thread& thread) {
   fresh.older = thread.older;
   fresh.signals.queue = thread.signals.queue;
   fresh.signals.queue.clear();
+  nearwire_taken_records.fetch_add(1);
   return new (&thread) Thread(fresh);
 }
 
@@ -46,6 +50,7 @@ Thread* add_to_list(Thread* block, size_t count) {
     block[index].older = &block[index + 1];
   }
   block->is_taken = true;
+  nearwire_taken_records.fetch_add(1);
   record_count.fetch_add(count);
   Thread*& link = block[count - 1].older;
   link = newest.load();
@@ -65,7 +70,13 @@ Thread* take_thread() {
   return block != nullptr ? add_to_list(block, kRecordsInBlock) : nullptr;
 }
 
+void release_thread(Thread& thread) {
+  nearwire_taken_records.fetch_sub(1);
+  thread.is_taken = false;
+}
+
 void release_other_threads(Thread& survivor) {
+  if (nearwire_taken_records.load() != 1) nearwire_taken_records.store(1);
   if (nearwire_main_thread != &survivor) nearwire_main_thread = nullptr;
   for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
     if (thread == &survivor || !thread->is_taken) continue;
@@ -80,6 +91,10 @@ Thread* newest_thread() {
 
 uint32_t count_of_records() {
   return record_count.load();
+}
+
+int count_of_taken_records() {
+  return nearwire_taken_records.load();
 }
 
 bool prepare_to_sync_notes() {

@@ -146,15 +146,16 @@ inline void owe_wakes(Thread& thread) {
 }
 
 // Returns a record with no note, or null if there is no memory. It is all zero, but for the number and the
-// memory that it had before. Records are never unmapped. A thread gives its own up as it exits, by
-// clearing `is_taken`.
+// memory that it had before. Records are never unmapped. A thread gives its own up as it exits.
 Thread* take_thread();
+void release_thread(Thread& thread);
 // In the child of a fork.
 void release_other_threads(Thread& survivor);
 
 // The start of the list of records, taken or not.
 Thread* newest_thread();
 uint32_t count_of_records();
+int count_of_taken_records();
 
 // The first `sync_notes` takes tens of milliseconds unless this was called while the process had one thread.
 bool prepare_to_sync_notes();
