@@ -146,7 +146,9 @@ void Host::close(bool has_successor, bool leaves_channels, std::function<void()>
   const auto both = std::make_shared<Barrier>(loop_);
   both->then(std::move(done));
   registry_.close_all(leaves_channels, [=, this] {
-    if (has_successor && !leaves_channels) detach_all(loop_, registry_, both);
+    // Going back to an earlier release by a restart begins with a drain.
+    if ((has_successor || records_.adjustments.policy.drained) && !leaves_channels)
+      detach_all(loop_, registry_, both);
   });
   // A successor goes on from the last readings.
   if (!has_successor) meter_.catch_up([both] {}, false);
