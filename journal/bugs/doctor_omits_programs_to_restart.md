@@ -7,6 +7,6 @@
 **Cause.** No check looked for them.
 
 **Fix.** The check `restarts` reads the version in the mailbox of each process in a VM. A deleted library would have been easier to see, but most upgrades replace it and need no restart.
-A program that has never called an agent has no mailbox, so it is named only once it has had traffic.
+A program that has never called an agent has no mailbox, so [a later fix](doctor_misses_old_forking_server.md) reads the library's file instead.
 
 **Test.** `tests/bugs/upgrades/doctor_omits_programs_to_restart.py`

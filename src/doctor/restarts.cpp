@@ -1,11 +1,11 @@
 // A library that has been replaced is no reason for a restart, since most upgrades keep the messages. So this
-// asks each process's mailbox, which it makes before it first calls an agent.
+// reads the messages' version in the file that each process has mapped.
 #include "doctor/restarts.hpp"
 
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <map>
+#include <sstream>
 
 #include "agent/processes/process.hpp"
 #include "assess/proc.hpp"
@@ -13,20 +13,33 @@
 #include "control/places.hpp"
 #include "control/protocol.hpp"
 #include "control/status.hpp"
-#include "protocol/wire/mailbox.hpp"
+#include "front/common/elf_file.hpp"
+#include "front/common/maps_line.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::doctor {
 namespace {
 
 bool is_of_other_release(const agent::Process& process) {
-  return std::ranges::any_of(process.memfds(), [&](const agent::Process::Memfd& memfd) {
-    uint32_t version = 0;
-    return memfd.name == wire::kMailboxName &&
-           pread(process.open(memfd).get(), &version, sizeof version, offsetof(wire::Mailbox, wire_version)) >
-               0 &&
-           version != 0 && version != wire::kVersion;
-  });
+  std::istringstream maps(process.read("maps"));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("/libnearwire.so") == std::string::npos &&
+        line.find("/nearwire-loader") == std::string::npos)
+      continue;
+    const front::MapsLine mapping(line);
+    const front::OpenFile opened(
+        fmt::format("/proc/{}/map_files/{:x}-{:x}", process.pid(), mapping.begin, mapping.end).c_str());
+    const front::ElfFile file(opened.descriptor());
+    return file.valid() && file.wire_version() != wire::kVersion;
+  }
+  return false;
+}
+
+// A shell or a supervisor gives the programs that it starts the new library, and need not be restarted.
+bool uses_sockets(const agent::Process& process) {
+  bool has_one = false;
+  process.each_descriptor([&](int, std::string_view link) { has_one |= link.starts_with("socket:"); });
+  return has_one || !process.memfds().empty();
 }
 
 std::map<ino_t, std::string> vms_by_namespace(std::vector<std::filesystem::path> state_folders) {
@@ -49,7 +62,7 @@ std::string check_restarts(const std::vector<std::filesystem::path>& state_folde
   for (const auto& [task, netns] : agent::live_processes()) {
     if (!vms.contains(netns)) continue;
     const agent::Process process(task);
-    if (!is_of_other_release(process)) continue;
+    if (!is_of_other_release(process) || !uses_sockets(process)) continue;
     const std::string line = process.read("comm");
     found[{vms.at(netns), assess::printable(line.substr(0, line.rfind('\n')))}].push_back(task);
   }

@@ -101,6 +101,13 @@ bool ElfFile::can_come_by_descriptor() const {
   return has_section({"nearwire_by_descriptor"});
 }
 
+uint32_t ElfFile::wire_version() const {
+  uint32_t version = 0;
+  if (Elf64_Shdr section = {}; find_section("nearwire_wire_version", section))
+    read(&version, sizeof version, section.sh_offset);
+  return version;
+}
+
 FileRange ElfFile::code_in(FileRange mapped) const {
   if (header_.e_shnum == 0) return mapped;
   const uint64_t limit = mapped.offset + mapped.size;

@@ -55,6 +55,8 @@ class ElfFile {
   [[nodiscard]] bool is_nearwire() const;
   // Whether it is a libnearwire.so that knows what preloads.hpp describes.
   [[nodiscard]] bool can_come_by_descriptor() const;
+  // Of libnearwire.so or the loader. 0 for a release that does not say.
+  [[nodiscard]] uint32_t wire_version() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
   // All of it, if the file has no section headers to tell them apart.
   [[nodiscard]] FileRange code_in(FileRange mapped) const;
