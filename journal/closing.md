@@ -38,4 +38,3 @@ It also shows that the closer must look twice, at other holders and at the bytes
 - While TCP has no memory, a `shutdown` can wait for the reader, even on a socket that does not block.
 - A close that may not block, has no room and may have an heir [still resets](bugs/forked_event_loops_close_without_room_resets.md) after 5 s without progress. Its reader gets every byte, and then the error.
 - A reader outside Nearwire gets such a ring's bytes and then a reset, as it does a killed writer's.
-- A child that was forked before a shutdown for reading does not see it while that is put off.

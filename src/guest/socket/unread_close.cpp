@@ -25,6 +25,7 @@ bool awaits_recall(const Socket& socket) {
 void pay_shutdown(Socket& socket) {
   sys(SYS_shutdown, socket.descriptor, SHUT_RD);
   socket.flow.owes_shutdown.store(false);
+  if (socket.holders.has_relatives()) remove_lasting_marks(socket.descriptor, wire::kShutMark);
 }
 
 bool has_failed(const Socket& socket) {
@@ -63,7 +64,9 @@ bool await_recall_briefly(Socket& socket) {
 }
 
 void catch_up_on_others_close(Socket& socket) {
-  if (socket.flow.owes_shutdown.load() && is_kernels_alone(socket)) pay_shutdown(socket);
+  if ((socket.flow.owes_shutdown.load() && is_kernels_alone(socket)) ||
+      surely_has_lasting_mark(socket.descriptor, wire::kShutMark))
+    pay_shutdown(socket);
   const auto mark = find_mark(socket.descriptor, wire::kUnreadMark);
   if (!mark || mark->process != -1) return;
   put_linger_back(socket.descriptor,
@@ -117,8 +120,10 @@ bool put_off_shutdown(Socket& socket) {
   lock_and_settle(socket);
   const Locked locked(process_lock);
   const bool is_put_off = has_unread_in_ring(socket) && !has_failed(socket);
-  if (is_put_off) socket.flow.owes_shutdown.store(true);
-  return is_put_off;
+  if (!is_put_off) return false;
+  socket.flow.owes_shutdown.store(true);
+  if (socket.holders.has_relatives()) set_lasting_mark(socket.descriptor, wire::kShutMark);
+  return true;
 }
 
 void catch_up_on_arrival(Socket& socket) {

@@ -25,7 +25,7 @@ bool may_have_heir(const Socket& socket);
 bool has_vfork_child();
 
 // For a holder that has just set its kHolderMark. Undoes another's `reset_if_unread`, and makes a shutdown
-// that its parent had put off.
+// that another has put off.
 void catch_up_on_others_close(Socket& socket);
 
 // The rest need process_lock.

@@ -57,6 +57,8 @@ inline constexpr MarkField kInheritedMark = mark_field(10);
 // Lasting: a holder has closed the socket on bytes that had yet to reach the kernel, and set it to reset on
 // close. The next to join undoes that. The number stands for the program's own linger.
 inline constexpr MarkField kUnreadMark = mark_field(11);
+// Lasting: a holder has put off its shutdown for reading. The next to join makes it.
+inline constexpr MarkField kShutMark = mark_field(12);
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.

@@ -1,18 +1,43 @@
 #!/usr/bin/python3
 # Status: fixed
 """A server shuts a socket down while its ring has more bytes than the window takes. A watch must report the hang-up at once,
-and a read that waits for all of a larger count must end.
+and a read that waits for all of a larger count must end. So must the reads of a child that was forked before a shutdown
+with the agent frozen.
 
-In `control` the ring has few bytes.
+In `control` the ring has few bytes, and the agent runs.
 """
 
-from rig.pair import CONTROL, End, connect, need_ring_bytes, run
+import os
+
+from rig.lab import lab
+from rig.pair import CONTROL, End, background, connect, drain, need_ring_bytes, run
 from scenarios.long_replies import grow_rings
 
 SIZE = 100 if CONTROL else 400_000
 
 
-def main():
+def start_child(c):
+    """It reads once its parent has ended, and answers in its place."""
+    cue, cues = os.pipe()
+    if os.fork() == 0:
+        os.close(cues), os.read(cue, 1)
+        print(f'"{background(lambda: drain(c))(15)}"', flush=True)
+        os._exit(0)
+
+
+def hangs_child():
+    client, server = End("vm0"), End("vm1")
+    connect(client, server)
+    CONTROL or lab("pause", "host0")
+    client("c.send(b'request')"), need_ring_bytes(server)
+    server("start_child(c), c.shutdown(socket.SHUT_RD)")
+    server.tell("os._exit(0)"), server.p.wait()
+    CONTROL or lab("resume", "host0")
+    print("the child reads to", came := server.hear())
+    return came != "EOF"
+
+
+def hangs_long_read():
     client, server = End("vm0"), End("vm1")
     connect(client, server)
     server("c.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)")
@@ -25,4 +50,4 @@ def main():
     return events != 1 or not isinstance(read, int)
 
 
-run(main)
+run(lambda: any([hangs_long_read(), hangs_child()]))
