@@ -271,7 +271,7 @@ end:
 #endif
        :: else ->
           if
-          :: R.frozen && in_ring > 0 && !is_count_good  // the read fails, since bytes may be missing
+          :: R.frozen && in_ring > 0 && !is_count_good -> assert(parted)  // the read fails, since bytes may be missing
           :: else ->
              assert(delivered >= accepted_by_ring);
              if

@@ -38,6 +38,29 @@ void widen_for(int descriptor, uint32_t bytes) {
   set_option(descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
 }
 
+// Tries it with other sockets. Within one kernel a handshake is over when the call returns.
+bool can_be_refilled(int descriptor, uint32_t bytes) {
+  sockaddr_in6 name{};
+  socklen_t size = sizeof name;
+  sys(SYS_getsockname, descriptor, &name, &size);
+  name.sin6_port = 0;  // in the same place for IPv4
+  const auto open = [&] {
+    return static_cast<int>(
+        open_own(SYS_socket, name.sin6_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  };
+  const int listener = open();
+  const int dialler = open();
+  const OnExit closed([=] { sys(SYS_close, listener), sys(SYS_close, dialler); });
+  if (set_option(dialler, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP)) return true;  // it is privileged
+  widen_for(descriptor, bytes);
+  if (kReceiveBuffer.size(descriptor) / 2 < bytes || sys(SYS_bind, listener, &name, size) != 0 ||
+      sys(SYS_listen, listener, 1) != 0 || sys(SYS_getsockname, listener, &name, &size) != 0)
+    return false;
+  sys(SYS_connect, dialler, &name, size);
+  pollfd answer{listener, POLLIN, 0};
+  return sys(SYS_poll, &answer, 1, 20) > 0;
+}
+
 bool deliver(Socket& socket, channel::Reader& ring) {
   const int descriptor = socket.descriptor;
   socket.in.tcp.forget();
@@ -60,8 +83,11 @@ bool has_bytes_round_ring(const Socket& socket) {
 }
 
 void refill(Socket& socket) {
-  thaw_for_refill(socket);
   const int descriptor = socket.descriptor;
+  // A refill that fails drops what the kernel has queued.
+  if (recalled_bytes_missing(socket) == 0 || queued_bytes(descriptor, FIONREAD) == 0 ||
+      (has_lost_recalled_bytes(socket) && can_be_refilled(descriptor, unread_in(socket.in.ring.ring()))))
+    thaw_for_refill(socket);
   if (!has_unread_in_ring(socket) || socket.has(Fact::kWasReset) || socket.has(Fact::kRingIsNonsense)) return;
   const TcpState state = tcp_state(descriptor);
   if (has_bytes_round_ring(socket) ||
@@ -81,6 +107,7 @@ void refill(Socket& socket) {
   const OnExit unmarked([descriptor] { remove_process_marks(descriptor, wire::kRingsMark); });
   if (!deliver(socket, socket.in.ring)) return reset_connection(socket, descriptor);
   if (!is_told_elsewhere) return;
+  if (held_error(socket) == ECONNRESET) return void(take_held_error(socket));  // the kernel has it again
   int error = 0;
   get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
   take_unread_reset(descriptor);  // a departure's note of the same reset

@@ -43,7 +43,7 @@ ENDS = {
     "a late linger": ("0", LINGER, "0"),
     "a shutdown on an unread byte": ("c.send(b'x')", "c.shutdown(socket.SHUT_WR)", "0"),
 }
-WAYS = "read()", "[queued(), read(queued)[1]]", "at_once(socket.MSG_PEEK)", "at_once(socket.MSG_WAITALL)", "cat()", "child()", "queued() and child()"
+WAYS = "read()", "read(queued)", "[queued(), True]", "at_once(socket.MSG_PEEK)", "at_once(socket.MSG_WAITALL)", "cat()", "child()", "queued() and child()"
 
 
 def is_right(end, way):

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "harness/run.hpp"
+#include "protocol/channel/layout.hpp"
 
 namespace nearwire::differential {
 namespace {
@@ -118,15 +119,19 @@ HEAVY_CASE(Heir, IsTheParentOfAChildWhoseOwnChildHasGone) {
 // The child has its parent's memory and descriptors of its own, so it must leave the agent's notices alone.
 HUGE_CASE(Spawn, VforkChildThatClosesARangeLeavesNoDescriptorBehind) {
   // Bells and the session are sockets. The one epoll set that poll sleeps on may come at any time. So may a
-  // second channel, for new connections, and each side of a channel has two bells.
+  // second channel, for new connections, with four more bells. Neither may be one that has been sealed.
   const auto open_sockets = [] {
-    auto count = std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
-                                       [](const auto& entry) { return entry.is_socket(); });
+    const auto count = std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                                             [](const auto& entry) { return entry.is_socket(); });
+    int live_sides = 0;
     std::ifstream maps("/proc/self/maps");
     for (std::string line; getline(maps, line);) {
-      if (line.find("nearwire-channel") != line.npos && line.find(" 00000000 ") != line.npos) count -= 2;
+      if (line.find("nearwire-channel") == line.npos || line.find(" 00000000 ") == line.npos) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      const auto* header = reinterpret_cast<const channel::Header*>(std::stoul(line, nullptr, 16));
+      live_sides += (header->state.load() & channel::Header::kSealed) == 0 ? 1 : 0;
     }
-    return count;
+    return count - (live_sides == 4 ? 4 : 0);
   };
   const auto before = open_sockets();
   for (int round = 0; round < 3; ++round) {
