@@ -287,7 +287,8 @@ long shut_down(Socket& socket, const Call& call) {
     stamp_end(socket);
     bar_from_rings(socket, socket.barrier != Reason::kNone ? socket.barrier : Reason::kClosing);
   }
-  if (how != SHUT_WR && socket.slot.load() != nullptr) await_recall_briefly(socket);
+  if (how != SHUT_WR && socket.slot.load() != nullptr)
+    await_recall_briefly(socket, how == SHUT_RDWR || socket.has(Fact::kShutForWriting));
   if (const InTurn turn(socket, socket.out.turn); !ends_run_before_signal(socket)) return kRestart;
   const bool is_put_off = how != SHUT_WR && put_off_shutdown(socket);
   const bool has_only_fin = socket.has(Fact::kPeerHasClosed) && !socket.has(Fact::kShutForWriting);

@@ -2,6 +2,7 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/socket/buffer_size.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/recalled.hpp"
@@ -28,6 +29,13 @@ void pay_shutdown(Socket& socket) {
   if (socket.holders.has_relatives()) remove_lasting_marks(socket.descriptor, wire::kShutMark);
 }
 
+// Whether only the link holds recalled bytes up, and not the window.
+bool are_bytes_in_flight(const Socket& socket) {
+  const uint32_t missing = recalled_bytes_missing(socket);
+  return missing != 0 &&
+         missing + queued_bytes(socket.descriptor, FIONREAD) <= kReceiveBuffer.size(socket.descriptor) / 2;
+}
+
 bool has_failed(const Socket& socket) {
   return (poll_now(socket.descriptor, 0) & POLLHUP) != 0;
 }
@@ -46,7 +54,7 @@ bool is_left_to_another(const Socket& socket) {
 }  // namespace
 
 // An event loop would wait for each of its sockets in turn, so after one wait in vain it makes none for long.
-bool await_recall_briefly(Socket& socket) {
+bool await_recall_briefly(Socket& socket, bool awaits_arrival) {
   constexpr int64_t kLongestWait = 200 * kMillisecond;
   constexpr int64_t kPause = 10 * kSecond;
   static constinit Atomic<int64_t> not_before;
@@ -55,8 +63,11 @@ bool await_recall_briefly(Socket& socket) {
     end_rings(socket);
     ask_for_recall(socket);
   }
-  for (Patience patience(kLongestWait); (has_unread_in_ring(socket) || is_being_recalled(socket)) &&
-                                        awaits_peers_run(socket) && !has_failed(socket);) {
+  const auto is_due = [&] {
+    return ((has_unread_in_ring(socket) || is_being_recalled(socket)) && awaits_peers_run(socket)) ||
+           (awaits_arrival && are_bytes_in_flight(socket));
+  };
+  for (Patience patience(kLongestWait); is_due() && !has_failed(socket);) {
     if (rough_now() < not_before.load()) return false;
     if (!patience.nap()) not_before.store(rough_now() + kPause);
   }

@@ -12,7 +12,8 @@ namespace nearwire::guest {
 // With no lock held. Ends the rings, and gives the peer's recall the moment that it takes as a rule. No
 // result depends on it, but the kernel keeps bytes for other holders though their writer is killed. True
 // unless the recall is still to come.
-bool await_recall_briefly(Socket& socket);
+// With `awaits_arrival`, that moment includes the way over a slow link.
+bool await_recall_briefly(Socket& socket, bool awaits_arrival = false);
 
 // With no lock held. False if the kernel may shut the socket for reading now. Otherwise that is left to
 // `catch_up_on_arrival`.

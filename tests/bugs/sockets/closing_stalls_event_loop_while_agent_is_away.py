@@ -13,7 +13,7 @@ import select
 from rig.lab import lab
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
 
-COUNT = 6
+COUNT = 7
 MOST_NAPS = 150  # A busy machine only makes them fewer. A second's wait has over 200.
 EVENTS = select.POLLIN | select.POLLRDHUP | select.POLLHUP
 
@@ -45,10 +45,13 @@ def main():
     peers = client("[outcome(lambda: cs[2].recv(1)), cs[2].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)]")
     recalled = server("[outcome(lambda: cs[2].recv(9, socket.MSG_WAITALL)) for _ in range(2)]")
     print("the peer of another gives", peers, "and that one then", recalled)
+    client("outcome(lambda: cs[6].recv(1))")
+    plain = server("[outcome(lambda: cs[6].recv(9)) for _ in range(2)]")
+    print("without MSG_WAITALL the same gives", plain)
     hung_up = server("[len(hang_ups.poll(10)) for _ in range(2)]")
     print("a watch for the hang-up of a third reports", hung_up)
     CONTROL or lab("resume", "host0")
-    is_wrong = napped > MOST_NAPS or hung_up != [1, 1]
+    is_wrong = napped > MOST_NAPS or hung_up != [1, 1] or plain != [7, "EOF"]
     return is_wrong or [read, peers, recalled] != [[EVENTS, "mes", "sage", "EOF"], ["EOF", 0], [7, "EOF"]]
 
 
