@@ -11,6 +11,6 @@ The departure also notes a pending reset in a socket option, which outlived the 
 
 **Not taken.** A refill at the departure would need no marks. But a refill that fails costs the bytes, and a departure keeps resets out of the VM, which a refill ends with.
 
-**What is left.** A program that takes such an unmarked socket with `pidfd_getfd` does not know of the ring's bytes.
+A program that [takes such an unmarked socket](taker_after_departure_misses_killed_writers_bytes.md) gets an error.
 
 **Test.** `tests/bugs/migration/departure_hides_killed_writers_bytes.py`, and two planted bugs in `tests/model/holders.pml`.

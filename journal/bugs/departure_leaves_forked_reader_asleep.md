@@ -11,6 +11,6 @@
 **Not taken.** A call that restarted through the guest would set the mark again at once, and CRIU would refuse a sole holder.
 A process could also stop believing the marks after a departure, and have the kernel count the holders. Any idle child would then keep its parent off rings.
 
-**What is left.** A sole user that sleeps through a departure has no mark until its next call. If an idle relative begins to use the socket meanwhile and takes a slot, the sleeper's bytes are late by a second or two.
+**What may be left.** A sole user that sleeps through a departure has no mark until its next call. If an idle relative begins to use the socket meanwhile and takes a slot, the sleeper's bytes should be late by a second or two. That is only reasoned: two scripts did not show it.
 
 **Test.** `tests/bugs/migration/departure_leaves_forked_reader_asleep.py`

@@ -6,6 +6,6 @@
 
 **Cause.** The parent's ring may have unread bytes, which must come before the child's. The child has no mapping of it, so only the agent can send them. Two seconds were less than a restart may take.
 
-**Fix.** The child waits 10 s for an agent to come back, by [the rule for new holders](../a-new-holder-waits.md). If none does, it still resets the connection, since an agent may be gone for good.
+**Fix.** The child waits 10 s for an agent to come back, by [the rule for new holders](../a-new-holder-waits.md). If none does, it [still resets the connection](killed_writers_child_needs_an_agent.md).
 
-**Test.** `tests/bugs/fork_and_exec/killed_writers_child_is_reset_without_agent.py`. Its agent used to stay away for ever, which no wait could cure, and now comes back after 4 s.
+**Test.** `tests/bugs/fork_and_exec/killed_writers_child_is_reset_without_agent.py`.

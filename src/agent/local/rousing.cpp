@@ -167,7 +167,7 @@ void rouse_relative(pid_t asker, int descriptor) {
   if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0 || state != TCP_CLOSE) return;
   const auto find_holder = [&socket] {
     struct flock mark {
-      F_WRLCK, SEEK_SET, wire::kSettledHolderMark.start, wire::kSettledHolderMark.length, 0
+      F_WRLCK, SEEK_SET, wire::kOwnerMark.start, wire::kOwnerMark.length, 0
     };
     return fcntl(socket.get(), F_GETLK, &mark) == 0 && mark.l_type != F_UNLCK ? mark.l_pid : 0;
   };

@@ -43,14 +43,19 @@ class Predecessor {
  public:
   explicit Predecessor(const Socket& socket) : descriptor_(socket.descriptor) {
     // First, since a refill sets the kRingsMark.
-    const TcpState state = has(wire::kRingBytesMark) ? tcp_state(descriptor_) : TcpState::kEstablished;
+    const bool may_have_bytes = has(wire::kRingBytesMark);
+    const TcpState state = may_have_bytes ? tcp_state(descriptor_) : TcpState::kEstablished;
     has_slot = has(wire::kRingsMark);
+    if (!has_slot && !may_have_bytes) return;
     const bool has_ended = has_slot ? state == TcpState::kClosed : peers_stream_has_ended(state);
-    if (!has_slot && !has_ended) return;
     is_in_agents_hands = has(wire::kRecallMark);
-    holder = find_mark(descriptor_, wire::kSettledHolderMark);
-    // A FIN that has passed a ring's bytes is an outsider's, or a restore's. Only the ring's holder can tell.
-    may_refill = has_ended && (holder || (state == TcpState::kClosed && !fin_hides_errors(descriptor_)));
+    const std::optional<Mark> owner = find_mark(descriptor_, wire::kOwnerMark);
+    holder = owner ? owner : find_mark(descriptor_, wire::kSettledHolderMark);
+    // A FIN that has passed a ring's bytes is an outsider's, or a restore's, and only the ring's owner can
+    // tell. The agent refills no socket that a holder has used.
+    may_refill =
+        has_ended && (owner || (!holder && state == TcpState::kClosed && !fin_hides_errors(descriptor_)));
+    may_bytes_come = may_have_bytes && (owner || !holder);  // an heir has waited for them already
     has_gone = !holder && socket.holders.has_relatives() && !is_in_agents_hands && !is_between_marks();
     has_run = has_gone ? has_left_run_open() : has(wire::kWritingRingMark);
     is_handed_on = has(wire::kHandedOnMark);
@@ -72,6 +77,7 @@ class Predecessor {
   std::optional<Mark> holder;
   bool has_slot = false;
   bool may_refill = false;  // the stream has ended, and its last bytes may be in the ring (refill.hpp)
+  bool may_bytes_come = false;
   bool has_run = false;
   bool has_gone = false;
   bool is_in_agents_hands = false;
@@ -103,8 +109,7 @@ bool is_worth_waiting(int descriptor, const Predecessor& other, const Asking& as
   }
   // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
   if (!other.has_slot)
-    return asking.spent() < kAgentsSearch && find_mark(descriptor, wire::kRingBytesMark) &&
-           poll_now(descriptor, POLLIN) == 0;
+    return other.may_bytes_come && asking.spent() < kAgentsSearch && poll_now(descriptor, POLLIN) == 0;
   if (!other.has_gone) return asking.spent() < Patience::kForPeersRun;
   if (!other.has_run &&
       (!find_mark(descriptor, wire::kReadingRingMark) || queued_bytes(descriptor, FIONREAD) > 0))
@@ -228,6 +233,8 @@ void hand_over(Socket& socket, Patience& patience) {
     const Locked locked(process_lock);
     settle(socket);
     if (socket.slot.load() != nullptr) remove_spent_marks(socket, wire::Look::kLast);
+    if (socket.holders.has_changed_hands() && !in_vfork_child(front::this_thread()))
+      socket.holders.end_ownership(socket.descriptor);
   }
   if (may_lack_ring_bytes(socket) && (poll_now(socket.descriptor, 0) & POLLERR) == 0)
     reset_connection(socket, socket.descriptor);

@@ -28,10 +28,6 @@ bool has_dialled(int descriptor) {
   return queue && wire::counts_own_syn(queue->info, queue->length);
 }
 
-bool set_holders_mark(int descriptor) {
-  return change_lock(descriptor, F_SETLK, F_RDLCK, {wire::kHolderMark.start, 2}) == 0;
-}
-
 }  // namespace
 
 uint64_t cookie_of(int descriptor) {
@@ -115,7 +111,7 @@ bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
   set_lasting_mark(descriptor, wire::kSlotMarks, 0, wire::kSlotMarks.length);
   if (has_shown_cookie && !may_be_shared() && slots_held_off == 0 &&
       !find_mark(descriptor, wire::kOutsideMark))
-    return true;
+    return is_owner_ = true;
   const Census found = census(descriptor);
   if (found != Census::kAlone && !(found == Census::kChangedHands && has_claim_lasted(socket))) {
     remove_lasting_marks(descriptor, wire::kSlotMarks);
@@ -131,6 +127,8 @@ bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
   }
   was_shared_ = was_ever_shared();
   alone_at_ = children.load();
+  is_owner_ = true;
+  if (has_relatives_ && !is_idle_) set_process_mark(descriptor, wire::kOwnerMark);
   if (found != Census::kChangedHands) return true;
   // The kernel has counted no other holder, idle or not.
   remove_lasting_marks(descriptor, wire::kHandedOnMark);
@@ -138,6 +136,15 @@ bool Holders::confirm_alone(File& socket, bool has_shown_cookie) {
   has_relatives_ = false;
   if (std::exchange(has_changed_hands_, false)) dials_ = dials_ || has_dialled(descriptor);
   return true;
+}
+
+bool Holders::set_mark(int descriptor) const {
+  const wire::MarkField last = is_owner_ ? wire::kOwnerMark : wire::kSettledHolderMark;
+  return change_lock(descriptor, F_SETLK, F_RDLCK, wire::mark_fields(wire::kHolderMark, last)) == 0;
+}
+
+void Holders::end_ownership(int descriptor) {
+  if (std::exchange(is_owner_, false) && has_relatives_) remove_process_marks(descriptor, wire::kOwnerMark);
 }
 
 void Holders::unmark(int descriptor) {
@@ -155,13 +162,14 @@ void Holders::disown(int descriptor) {
 
 bool Holders::before_fork(int descriptor) {
   if (has_changed_hands_ || has_relatives_) return true;
-  has_relatives_ = set_holders_mark(descriptor);
+  has_relatives_ = set_mark(descriptor);
   if (!has_relatives_) disown(descriptor);
   return has_relatives_;
 }
 
 void Holders::after_birth(bool parent_has_slot) {
   if (has_relatives_ || parent_has_slot) is_idle_ = true;
+  if (is_owner_) is_owner_ = false;  // so that a fork dirties few pages
 }
 
 // The close takes the process's mark, and a relative could take a slot before that is back. So for that
@@ -171,7 +179,7 @@ long Holders::close_duplicate(const Call& call, int remaining) {
   const auto own = static_cast<int64_t>(sys(SYS_getpid));
   set_lasting_mark(remaining, wire::kHandedOnMark, 2 * own);
   const long result = make(call);
-  if (set_holders_mark(remaining)) remove_lasting_marks(remaining, {wire::kHandedOnMark.start + 2 * own, 1});
+  if (set_mark(remaining)) remove_lasting_marks(remaining, {wire::kHandedOnMark.start + 2 * own, 1});
   return result;
 }
 

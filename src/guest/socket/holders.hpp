@@ -86,6 +86,9 @@ class Holders {
   // the socket too, it is idle again.
   void unmark(int descriptor);
 
+  // It leaves its slot, or may become another program. No relative need ask it for a ring's bytes.
+  void end_ownership(int descriptor);
+
   // Before the socket changes hands.
   void disown(int descriptor);
   // In the parent before a fork, and in the child after it. Listeners need neither. The first is false if
@@ -96,6 +99,7 @@ class Holders {
   long close_duplicate(const Call& call, int remaining);
 
  private:
+  [[nodiscard]] bool set_mark(int descriptor) const;
   [[nodiscard]] Census count_others(int descriptor) const;
   [[nodiscard]] wire::References own_references(const File& socket) const;
   [[nodiscard]] bool has_claim_lasted(File& socket) const;
@@ -112,6 +116,7 @@ class Holders {
   bool was_shared_;     // before `alone_at_`
   bool has_relatives_;  // or may have. Unless it is idle, this process then has a kHolderMark on it
   bool is_idle_;
+  bool is_owner_;  // see wire::kOwnerMark
 };
 
 // Whether it has started many children, and lately over 50 a second. A child inherits both. They need no

@@ -84,6 +84,7 @@ void leave_slot(Socket& socket) {
   if (!pass_recalled(socket)) expect_true_edge(socket);  // since no watch can learn how far the ring had come
   // A process that has let go of its host has removed the marks, and these would be a relative's.
   if (!socket.holders.is_idle() && !socket.is_wound_down) remove_spent_marks(socket, wire::Look::kLast);
+  socket.holders.end_ownership(socket.descriptor);
   give_up_end(socket);
   let_go_of_slot(socket);
 }

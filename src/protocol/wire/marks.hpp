@@ -34,6 +34,8 @@ constexpr MarkField mark_field(int index) {
 // while that process waits for another's rings to end.
 inline constexpr MarkField kHolderMark = mark_field(0);
 inline constexpr MarkField kSettledHolderMark{kHolderMark.start + 1, 1};
+// Its third byte: that process has the slot, so it is the one to ask for the ring's bytes.
+inline constexpr MarkField kOwnerMark{kHolderMark.start + 2, 1};
 // Lasting: the socket has been taken with pidfd_getfd, or handed on by a holder that had barred it from
 // rings. It never takes a slot again.
 inline constexpr MarkField kOutsideMark = mark_field(1);
