@@ -12,6 +12,9 @@ SECTIONS {
     *(.bss.*socket_records*)
     nearwire_turn_data_end = .;
     *(.data._ZN8nearwire*)
+    /* These fill the gap before an aligned record. */
+    *(.bss.nearwire_main_thread .bss.nearwire_taken_records .bss.*12record_countE .bss.*12vfork_parentE
+      .bss.*15newest_stand_inE)
     *(.bss.*12first_recordE)
     /* Threads write these for each connection or sleep. Beside the flags that every call reads, each write would
      * cost every other thread a miss. */
