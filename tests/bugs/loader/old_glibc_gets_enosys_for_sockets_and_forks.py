@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # Status: fixed
 # Ringless: Such a program must stay on TCP.
+# Seconds: 1800
 """A container's program has glibc 2.12, which lacks `getauxval`. Another has a shim that fakes glibc's version.
 The library must still pass on the calls of the functions that it hides.
 
@@ -57,7 +58,7 @@ def works(host, program):
     return came == expected
 
 
-if "BOX_FOLDER" not in os.environ:  # The box has no network.
+if "BOX_FOLDER" not in os.environ:  # The box has no network. Other tests may be installing theirs first.
     from harness import conda_program
 
     release = "2.17" if CONTROL else "2.12"

@@ -6,7 +6,7 @@
 """The agent drops resets from the departure until the dump, and only an arrival draws them again. Here the dump is given up,
 and the VM is taken out of Nearwire by `vm remove`. Its read must still fail.
 
-`control` runs `vm arrive` and waits 3 s before the removal.
+`control` runs `vm arrive` and waits for the error before the removal.
 """
 
 import time
@@ -52,7 +52,7 @@ def case(rig):
     client.tell(), client.said("aborted", 60, "the reset")
     time.sleep(0.5)
     if CONTROL:
-        host.ask("vm", "arrive", "db"), time.sleep(3)
+        host.ask("vm", "arrive", "db"), reader.said("ended", 60)
     host.ask("vm", "remove", "db")
     came = reader.said("ended", 15)
     print(f"expected: the read ends with ECONNRESET\ncame:     {came or 'it still waits after 15 s'}")
