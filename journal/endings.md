@@ -22,7 +22,7 @@ Anything else stays a reset. The reader still gets [every byte that was in its r
 | Drop the reset on close | It would delete all of this. But a holder that we have not foreseen would then read a clean end too early, where now it fails |
 | Always wait for the agent's word | Every kill would read as a reset while the agent is away |
 | Let the guest tell a drawn reset from an original one | The kernel shows neither its flags nor that the agent has sent a keepalive in the socket's name |
-| Have the guest turn on keepalive for a dead peer | A sleeping reader never learns of the death, and the program could see the option |
+| Leave it all to keepalives that the guest turns on | A sleeping reader never learns of the death, and the program can see the option. They serve only as [a fallback](bugs/lost_reset_of_killed_writer_hangs_next_holder.md) |
 | Send the reset again from the dead process's namespace | It needs the addresses as that end saw them, which translation hides |
 
 ## Kills with an heir

@@ -26,3 +26,6 @@
 
 **Costs.** A fork costs one `fstat` for each socket on rings, once. An `End` has grown from 40 to 48 bytes, so a channel's first page has 12 cells in place of 28. A death with no forked socket needs no search at all.
 If a forked reader dies and its kernel's answer takes over a millisecond, the writer gets `EPIPE` where TCP gives `ECONNRESET`.
+
+**What is left.** The words by which a close waits for a loan are in the channel, where a hostile peer can overwrite them. One run of `isolation` failed because its server got an epoll event for a socket that it had closed.
+We traced that only by reading, since 1,200 more rounds on the old build and on the new did not show it. A guest now takes a socket out of its epoll sets at the close, unless it left its slot with nothing to settle.

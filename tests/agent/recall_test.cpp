@@ -240,6 +240,8 @@ TEST_F(RecallAtDeath, ADeadReadersResetIsLeftForOtherHolders) {
   ASSERT_TRUE(eventually([&] { return server.bell_rang(); }));
   EXPECT_EQ(server_seat().end().run(), Run::kNone);
   EXPECT_TRUE(has_mark(connection.server, {wire::kTakenMark.start + ECONNRESET, 1}));
+  EXPECT_EQ(sockets::get_option(connection.server.get(), SOL_SOCKET, SO_ERROR), EPIPE)
+      << "the kernel's own answer";
 }
 
 TEST_F(RecallAtDeath, ACrashIsInTheHeaderEvenIfTheProcessDiedFirst) {

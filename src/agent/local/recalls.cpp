@@ -268,6 +268,9 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
     bool is_settled = true;
     const Loan loan = with_loan(lender, end, [&](int socket) {
       is_early = Clock::now() < closed_by && awaits_dead_peer(socket, end);
+      // The peer's heir may go on meanwhile, and would take this process's own death for a reset.
+      if (is_early && end.shared().run() == Run::kRunning && !owes_bytes(end))
+        settle(socket, end, Scope::kSlot);
       if (is_early) return;
       is_settled = settle(socket, end, scope);
       if (scope == Scope::kChannel)

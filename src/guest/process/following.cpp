@@ -55,7 +55,8 @@ void finish(File& file) {
   auto& socket = static_cast<Socket&>(file);
   close_socket(socket);
   unpark(socket, make);
-  if (socket.has(Fact::kMayBeOnLoan) && socket.holders.census(socket.descriptor) == Census::kAlone)
+  if ((socket.has(Fact::kMayBeOnLoan) || socket.has(Fact::kLeftBusySlot)) && file.watches != nullptr &&
+      socket.holders.census(socket.descriptor) == Census::kAlone)
     remove_registrations(socket);
   drop_watches(file, socket.holders.may_be_shared());
   socket.descriptor = -1;

@@ -7,6 +7,7 @@
 #include "guest/link/session.hpp"
 #include "guest/socket/arrival.hpp"
 #include "guest/socket/echo.hpp"
+#include "guest/socket/lost_reset.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/patience.hpp"
 #include "guest/socket/peers_death.hpp"
@@ -57,6 +58,7 @@ void give_up_end(Socket& socket) {
   free_leftovers(socket);
   channel::End& own = own_end(socket);
   own.hold.store(channel::Hold::kLeft);
+  if (!socket.is_wound_down) socket.note(Fact::kLeftBusySlot);
   while (own.is_borrowed.load() != 0) {
     if (!socket.mapping->nap_within_ration()) return socket.note(Fact::kMayBeOnLoan);
   }
@@ -167,6 +169,7 @@ void drain(Socket& socket) {
   if (const uint32_t events = socket.holders.has_relatives() ? poll_now(socket.descriptor, 0) : 0)
     events_after_death(socket, events);
   learn_of_reset_by_fin(socket);
+  keep_asking_dead_peer(socket);
   if (!try_to_end_run(socket)) return;
   if (needs_slot(socket)) return show_progress_to_holders(socket);
   const TurnsIfFree turns(socket);
@@ -361,6 +364,7 @@ void close_socket(Socket& socket) {
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);
       if (const uint32_t events = poll_now(socket.descriptor, 0)) events_after_death(socket, events);
+      keep_asking_dead_peer(socket);
       refill(socket);
       fail_if_bytes_are_stranded(socket);
     }

@@ -120,6 +120,7 @@ enum class Fact : uint16_t {
   kPeerHasClosed = 1,    // the kernel has a reset that stands for a killed peer's FIN (peers_death.hpp)
   kKernelHasEnded = 2,   // the kernel has reported an error, or a FIN that the peer's guest did not announce
   kRingIsNonsense = 4,   // the peer has broken the protocol
+  kLeftBusySlot = 8,     // so the agent may borrow it yet, if the peer overwrites the end's words
   kShutForWriting = 16,  // by this process
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
