@@ -10,6 +10,6 @@ After a link's flap, a probe also left `ENETUNREACH` on an idle IPv6 socket.
 **Fix.** An idle connection gets no probe after a change, and [its next write asks TCP](../a-write-proves-the-network.md). One that was in use is probed only once the network has been left alone for 0.5 s.
 A periodic probe that is due within 2 s of a change waits for the next tour.
 
-**What is left.** A periodic probe can still meet a firewall that stays down for longer than that. So can the probe of a connection that was in use up to 0.8 s before the change.
+**What is left.** A periodic probe can still [meet a firewall that stays down](periodic_probe_meets_stopped_firewall.md) for longer than that. So can the probe of a connection that was in use up to 0.8 s before the change.
 
 **Test.** `tests/bugs/networks/probe_resets_idle_connections_in_firewall_restart.py`
