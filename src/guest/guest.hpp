@@ -45,6 +45,8 @@ bool passes_after_fork(const Call& call);
 
 // Before the process, or a child that it is about to make, is cut off from its VM's network.
 void before_losing_agent();
+// After that, for a forked child in a new network namespace.
+void expect_child_out_of_reach();
 
 // Before the process ends, or executes a program with slots held off.
 enum class Exit { kForGood, kByExec };

@@ -69,6 +69,16 @@ void before_losing_agent() {
   allow_slots();
 }
 
+// It could have no later rings ended, so it must count as a holder even while it is idle.
+void expect_child_out_of_reach() {
+  if (in_vfork_child(front::this_thread())) return;  // which hands every socket over for its child
+  for_each_open_socket([](Socket& socket) {
+    if (const Locked locked(process_lock); !socket.is(State::kListening))
+      socket.holders.disown(socket.descriptor);
+    give_to_kernel(socket);
+  });
+}
+
 // The agent borrows sockets through the main thread, and before Linux 6.9 through no other.
 void before_main_thread_exits() {
   if (!follows_descriptors()) return;
