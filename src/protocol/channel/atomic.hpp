@@ -43,8 +43,12 @@ class Atomic {
   }
   // The same, for a caller that has no use for the current value.
   bool replace(T expected, T desired) {
-    step();
-    return __sync_bool_compare_and_swap(&value_, expected, desired);
+    if constexpr (std::is_enum_v<T>) {
+      return compare_exchange(expected, desired);  // Clang has the other built-in only for integers
+    } else {
+      step();
+      return __sync_bool_compare_and_swap(&value_, expected, desired);
+    }
   }
   T fetch_or(T bits) {
     step();
