@@ -99,6 +99,7 @@ std::vector<std::vector<Step>> rare_sequences() {
     return static_cast<uint8_t>(std::find(std::begin(ways), std::end(ways), name) - std::begin(ways));
   };
   const uint8_t edge = way(kWatchModes, "edge");
+  const Step kill{kSucceed, 0, way(kSuccessions, "kill")};
   return {
       // A child takes the bytes that raised an edge, while the parent's own are unread.
       {{kWatch, 1, edge},
@@ -137,6 +138,11 @@ std::vector<std::vector<Step>> rare_sequences() {
       // An orphan is left with unread bytes, and its VM is parted from the writer's.
       {{kSend, 0, 0, 1}, {kSucceed, 1, way(kSuccessions, "kill")}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
       {{kSend, 1, 0, 1}, {kSucceed, 0, way(kSuccessions, "kill")}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
+      // Either end goes while the agent is still serving a killed holder's heir.
+      {kill, {kShutdown, 1, SHUT_RD}, {kDie, 0}, {kSend, 1, 0, 1}, {kShutdown, 1, SHUT_RD}},
+      {kill, {kShutdown, 1, SHUT_WR}, {kDie, 1}, {kSend, 0, 0, 1}, {kPoll, 0}},
+      {{kWatch, 0}, {kWatch, 1}, kill, {kReset, 1}},
+      {kill, {kDie, 1}},
   };
 }
 
