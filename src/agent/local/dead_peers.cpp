@@ -111,7 +111,8 @@ void judge_dead_peer(int socket, const SlotEnd& end, const PeersVm* peers_vm) {
   const bool was_killed = state_of(socket) == TCP_CLOSE
                               ? peers_vm != nullptr || !peer.may_have_heir()
                               : peers_vm != nullptr && !peer.may_have_heir() && has_outlived_it(*peers_vm);
-  peer.fate.replace(Fate::kUnjudged, was_killed ? Fate::kKilled : Fate::kInDoubt);
+  Fate unjudged = Fate::kUnjudged;
+  peer.fate.compare_exchange(unjudged, was_killed ? Fate::kKilled : Fate::kInDoubt);
 }
 
 // A socket that has sent its FIN sends no window probe, but it answers a stray SYN (RFC 5961).
