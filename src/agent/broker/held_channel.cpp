@@ -326,10 +326,11 @@ void HeldChannel::attach(const Pair& pair) {
   index_sockets(slot);
   commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
   unused_ticks_ = 0;
+  constexpr int64_t kMostSettledMs = 5000;  // an unpaired connection gets no probes
   const auto since = std::max({ends_[0].party->began, ends_[1].party->began, commons_.network_changed,
                                vm(0).network_changed, vm(1).network_changed});
   const auto settled_ms = static_cast<uint32_t>(
-      std::min<int64_t>((Clock::now() - since) / std::chrono::milliseconds(1), INT32_MAX));
+      std::min<int64_t>((Clock::now() - since) / std::chrono::milliseconds(1), kMostSettledMs));
   for (const uint16_t side : {0, 1}) {
     const wire::Attach attach{.side = side,
                               .slot = slot,

@@ -38,6 +38,15 @@ bool is_stuck(const Socket& socket) {
          info.tcpi_retransmits != 0;
 }
 
+// Nobody probes a connection that has no slot, so it may have met a block that gave no event. The kernel
+// counts the handshake as data sent.
+bool is_stale(const Socket& socket) {
+  constexpr uint32_t kLongestMs = 5000;
+  tcp_info info{};
+  return rough_now() - socket.offering.opened_at > kSecond &&
+         get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) && info.tcpi_last_data_sent > kLongestMs;
+}
+
 void describe_end(channel::End& end, uint64_t cookie, const uint16_t (&ports)[2]) {
   end.cookie = cookie;
   end.ports[0] = ports[0];
@@ -79,7 +88,7 @@ class Taking {
     enter_slot(socket_, mapping, slot, &ticket_);
     // A change is told to the mailbox before the channel.
     const uint32_t changes = mapping.shared->network_changes.load();
-    const bool has_tried = has_tried_network(socket_, ticket_.dialled_at);
+    const bool has_tried = has_tried_network(socket_, ticket_.dialled_at) && !is_stale(socket_);
     begin_passage(socket_, changes, has_tried || eager);
     if (eager && !has_tried) ask_for_probe_if_quiet(socket_, 0);
     return true;
