@@ -16,6 +16,7 @@
 namespace nearwire::agent {
 namespace {
 
+using channel::Atomic;
 using channel::Fate;
 using channel::Header;
 using channel::Run;
@@ -111,8 +112,10 @@ void judge_dead_peer(int socket, const SlotEnd& end, const PeersVm* peers_vm) {
   const bool was_killed = state_of(socket) == TCP_CLOSE
                               ? peers_vm != nullptr || !peer.may_have_heir()
                               : peers_vm != nullptr && !peer.may_have_heir() && has_outlived_it(*peers_vm);
-  Fate unjudged = Fate::kUnjudged;
-  peer.fate.compare_exchange(unjudged, was_killed ? Fate::kKilled : Fate::kInDoubt);
+  // Clang has no compare-and-swap for an enum.
+  reinterpret_cast<Atomic<uint8_t>&>(peer.fate).replace(
+      static_cast<uint8_t>(Fate::kUnjudged),
+      static_cast<uint8_t>(was_killed ? Fate::kKilled : Fate::kInDoubt));
 }
 
 // A socket that has sent its FIN sends no window probe, but it answers a stray SYN (RFC 5961).
