@@ -12,6 +12,7 @@ The table keeps a hash of the text that an agent last read or wrote. A new worke
 | Question | Choice |
 |---|---|
 | Does a restored file win over a later declaration? | Yes. Merging by serials was proposed, but a backup could then never undo a mistake. Serials decide only for the file of an earlier release, which may merely lag |
+| Is a damaged file overwritten from the table? | At first it was, and a tester lost a truncated backup so. Now it stays, and changes fail until it has gone |
 | Do declarations that the file lacks go? | No. A VM that lost one would join the common tenant |
 | Does `vm add --tenant` fail on a stalled disk? | No, since the VM has been added and needs its crashes reported. It waits 0.5 s and warns. `tenant set` waits 4 s and fails |
 

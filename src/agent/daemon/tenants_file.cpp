@@ -142,12 +142,14 @@ void TenantsFile::merge_changes() try {
   disk_->own_texts = {text_of_table()};  // which the last worker may yet be writing
   auto reading = base::try_without_stalling(std::bind(text_in, file_));
   const std::string text = base::is_ready(reading) ? reading.get() : "";
+  if (text.empty()) return;
+  const std::vector<Declaration> filed = declarations_in(json::parse(text));
   disk_->own_texts.insert(text);
   const base::Table::Rows& rows = records_.table().rows();
   const bool has_hash = rows.contains(kHashRow);
-  if (text.empty() || (has_hash && rows.at(kHashRow) == std::to_string(fleet::hash_of(text)))) return;
+  if (has_hash && rows.at(kHashRow) == std::to_string(fleet::hash_of(text))) return;
   size_t changes = 0;
-  for (const Declaration& each : declarations_in(json::parse(text))) {
+  for (const Declaration& each : filed) {
     const std::string key = RecordTable::key_of(each);
     const json known = rows.contains(key) ? json::parse(rows.at(key)) : json::object();
     if (known == json(each) || (!has_hash && known.value("serial", int64_t{-1}) >= each.serial)) continue;
@@ -180,8 +182,10 @@ void TenantsFile::save() {
   const uint64_t number = ++disk_->latest;
   auto job = [file = file_, text = wanted_, disk = disk_, number] {
     if (number != disk->latest) return false;
-    if (const std::string found = text_in(file); json::accept(found) && !disk->own_texts.contains(found))
-      base::fail("{} has been replaced: run `nearwire agent reload` to take it in", file.native());
+    if (const std::string found = text_in(file); !found.empty() && !disk->own_texts.contains(found))
+      base::fail(
+          "{} has been replaced: run `nearwire agent reload` to take it in, or delete it if it is damaged",
+          file.native());
     disk->own_texts.insert(text);
     write_synced(file, text);
     disk->own_texts = {text};

@@ -47,6 +47,11 @@ def case(rig):
     host.ask("agent", "reload")
     check("and reloaded", declared(), {"vm/bank": "red", "vm/shop": "green", "vm/mail": "grey"})
 
+    file.write_bytes(backup[:-2])
+    host.ask("agent", "reload")
+    refused = host.ask("tenant", "unset", "vm/mail", check=False)
+    check("a damaged copy", ("damaged" in refused.stderr, file.read_bytes()), (True, backup[:-2]))
+    file.unlink()
     host.ask("tenant", "unset", "vm/mail")
     sh("dd", "if=/dev/zero", f"of={disk}/filler", check=False)
     refused = host.ask("tenant", "set", "vm/" + "long" * 5000, "black", check=False)
