@@ -2,6 +2,7 @@
 // its name says otherwise: on x86-64 that costs extra for `store` alone, and the wake-up protocol needs it.
 #pragma once
 
+#include <type_traits>
 #include <utility>
 
 namespace nearwire::channel {
@@ -43,10 +44,11 @@ class Atomic {
   }
   // The same, for a caller that has no use for the current value.
   bool replace(T expected, T desired) {
-    if constexpr (std::is_enum_v<T>) {
-      return compare_exchange(expected, desired);  // Clang has the other built-in only for integers
+    step();
+    if constexpr (std::is_enum_v<T>) {  // for which Clang has only this built-in
+      return __atomic_compare_exchange(&value_, &expected, &desired, false, __ATOMIC_SEQ_CST,
+                                       __ATOMIC_SEQ_CST);
     } else {
-      step();
       return __sync_bool_compare_and_swap(&value_, expected, desired);
     }
   }
