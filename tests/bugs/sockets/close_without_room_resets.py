@@ -15,8 +15,8 @@ WAITING = ["c.shutdown(socket.SHUT_WR)", "os.waitpid(os.fork() or os._exit(0), 0
 
 
 def main():
-    at_once = [end_without_room(ending, 30) for ending in AT_ONCE]
-    waiting = [end_without_room(ending, 6)[1] for ending in WAITING]
+    at_once = [end_without_room(ending) for ending in AT_ONCE]
+    waiting = [end_without_room(ending)[1] for ending in WAITING]
     return at_once != [(False, WHOLE)] * len(AT_ONCE) or waiting != [WHOLE] * len(WAITING)
 
 

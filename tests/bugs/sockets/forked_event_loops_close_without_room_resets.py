@@ -12,7 +12,7 @@ from scenarios.no_room import ANSWER, WHOLE, end_without_room, read_answer  # no
 
 
 def main():
-    _, came = end_without_room("os.waitpid(os.fork() or os._exit(0), 0), c.setblocking(False), c.close()", 30)
+    _, came = end_without_room("os.waitpid(os.fork() or os._exit(0), 0), c.setblocking(False), c.close()")
     need(came[0], "bytes were lost, which is another bug")
     return came != WHOLE
 
