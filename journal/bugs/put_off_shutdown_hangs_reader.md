@@ -9,5 +9,6 @@ With the peer's link down, the shutdown did not wake a blocked thread. Nor did a
 
 **Fix.** It is put off only if the bytes are still in the ring, and only until they have been read or recalled. Meanwhile a long read goes
 in steps, and every watch hears of the hang-up. It is made before the socket changes hands, and a mark tells a forked child to make it.
+That child first waits for the ring's bytes, and resets the connection if no agent brings them. A first try gave it an end of file ahead of them.
 
 **Test.** `tests/bugs/sockets/put_off_shutdown_hangs_reader.py`.

@@ -56,6 +56,7 @@ class Predecessor {
     may_refill =
         has_ended && (owner || (!holder && state == TcpState::kClosed && !fin_hides_errors(descriptor_)));
     may_bytes_come = may_have_bytes && (owner || !holder);  // an heir has waited for them already
+    is_shut_on_bytes = may_bytes_come && has(wire::kShutMark) && poll_now(descriptor_, POLLIN) == 0;
     has_gone = !holder && socket.holders.has_relatives() && !is_in_agents_hands && !is_between_marks();
     has_run = has_gone ? has_left_run_open() : has(wire::kWritingRingMark);
     is_handed_on = has(wire::kHandedOnMark);
@@ -78,6 +79,7 @@ class Predecessor {
   bool has_slot = false;
   bool may_refill = false;  // the stream has ended, and its last bytes may be in the ring (refill.hpp)
   bool may_bytes_come = false;
+  bool is_shut_on_bytes = false;  // so a read would give an end of file ahead of them (unread_close.hpp)
   bool has_run = false;
   bool has_gone = false;
   bool is_in_agents_hands = false;
@@ -107,6 +109,7 @@ bool is_worth_waiting(int descriptor, const Predecessor& other, const Asking& as
                                            : kAgentsSearch;
     return depends_on_agent ? !asking.is_in_vain(longest, kHeirsLeastWait) : asking.spent() < longest;
   }
+  if (other.is_shut_on_bytes) return !asking.is_in_vain(kHeirsLeastWait, unless_given_up(kAwayAfterKill));
   // The agent ends a sealed channel's two sides apart, so the peer's bytes may still be on their way.
   if (!other.has_slot)
     return other.may_bytes_come && asking.spent() < kAgentsSearch && poll_now(descriptor, POLLIN) == 0;
@@ -121,6 +124,7 @@ bool is_worth_waiting(int descriptor, const Predecessor& other, const Asking& as
 bool go_on_without(Socket& socket, const Predecessor& other) {
   const int descriptor = socket.descriptor;
   if (other.has_run) gave_up_at.store(rough_now());
+  if (other.is_shut_on_bytes && !other.has_run) reset_connection(socket, descriptor);
   if (other.has_gone) {
     // Only the agent could have put the ring's bytes before the next.
     if (other.has_left_run_open()) reset_connection(socket, descriptor);
@@ -158,11 +162,12 @@ bool end_other_holders_rings(Socket& socket) {
   bool has_roused = false;
   for (Asking asking;; asking.nap()) {
     const Predecessor other(socket);
-    const bool depends_on_agent = other.has_run || (other.may_refill && socket.holders.has_relatives() &&
-                                                    !other.is_handed_on && !has_roused);
+    const bool depends_on_agent =
+        other.has_run || other.is_shut_on_bytes ||
+        (other.may_refill && socket.holders.has_relatives() && !other.is_handed_on && !has_roused);
     if (other.is_in_agents_hands) asking.note_progress();
     if (!is_worth_waiting(descriptor, other, asking, depends_on_agent)) return go_on_without(socket, other);
-    if (!asking.is_due() || !(other.has_slot || other.may_refill)) continue;
+    if (!asking.is_due() || !(other.has_slot || other.may_refill || other.is_shut_on_bytes)) continue;
     has_roused = other.may_refill && other.rouse();
     request.descriptor = other.may_refill && other.holder && !has_roused ? descriptor : -1;
     asking.ask(request, depends_on_agent && !has_roused);

@@ -2,15 +2,16 @@
 # Status: fixed
 """A server shuts a socket down while its ring has more bytes than the window takes. A watch must report the hang-up at once,
 and a read that waits for all of a larger count must end. So must the reads of a child that was forked before a shutdown
-with the agent frozen.
+with the agent frozen, and they must give the ring's bytes first.
 
 In `control` the ring has few bytes, and the agent runs.
 """
 
+import json
 import os
 
 from rig.lab import lab
-from rig.pair import CONTROL, End, background, connect, drain, need_ring_bytes, run
+from rig.pair import CONTROL, End, background, connect, drain, need_ring_bytes, outcome, run
 from scenarios.long_replies import grow_rings
 
 SIZE = 100 if CONTROL else 400_000
@@ -21,7 +22,7 @@ def start_child(c):
     cue, cues = os.pipe()
     if os.fork() == 0:
         os.close(cues), os.read(cue, 1)
-        print(f'"{background(lambda: drain(c))(15)}"', flush=True)
+        print(json.dumps(background(lambda: [outcome(lambda: c.recv(9)), drain(c)])(18)), flush=True)
         os._exit(0)
 
 
@@ -31,10 +32,10 @@ def hangs_child():
     CONTROL or lab("pause", "host0")
     client("c.send(b'request')"), need_ring_bytes(server)
     server("start_child(c), c.shutdown(socket.SHUT_RD)")
-    server.tell("os._exit(0)"), server.p.wait()
+    server.tell("os._exit(0)"), server.p.wait(), server.is_silent(2)
     CONTROL or lab("resume", "host0")
-    print("the child reads to", came := server.hear())
-    return came != "EOF"
+    print("the child reads", came := server.hear())
+    return came != [7, "EOF"]
 
 
 def hangs_long_read():
