@@ -7,4 +7,4 @@ A model found it, as a tester of the operator's tools. After a drain, an install
 **Fix.** The supervisor follows `SIGINT` with `SIGTERM`. A worker of this release acts on `SIGINT` at once, but first examines the program on disk after `SIGTERM`,
 so the order in which it takes them does not matter. We weighed a message on the tether, but one that an old worker leaves unread gives the supervisor `ECONNRESET`.
 
-**Test.** Its script and its cure went when upgrades from a running 0.4.0 did.
+**Test.** `tests/bugs/upgrades/sigint_is_ignored_after_going_back.py` shows it.

@@ -16,4 +16,6 @@ src/agent/daemon/worker.cpp takes that for a restart.
 
 **Cost.** The first restart after such an upgrade sends connections to TCP and back.
 
-**Test.** Its script and its cure went when upgrades from a running 0.4.0 did.
+**Test.** `tests/bugs/upgrades/stop_after_upgrade_keeps_rings.py`
+
+The cure was deleted once, as code that served only a running 0.4.0. A model that tested the change showed that such a supervisor outlives the reload to 0.5.0, so a host of 0.5.0 can have one. It is back.

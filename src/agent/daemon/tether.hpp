@@ -22,7 +22,7 @@ struct Briefing {
   Settings settings;
   std::string records;  // the last that a worker sent: see Succession and Store
   uint64_t restarts = 0;
-  bool passes_sigint = false;  // without it, a worker of release 0.5.0 takes SIGTERM for SIGINT
+  bool passes_sigint = false;  // not that of 0.4.0, which outlives a reload to 0.5.0
   std::string table{};         // the worker reads this from the file of its predecessor's records
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts,

@@ -55,7 +55,8 @@ void make_room_for_descriptors() {
 class Worker {
  public:
   Worker(const Briefing& briefing, Succession succession, int totals_file, base::Descriptor control_socket)
-      : invocation_(briefing.invocation),
+      : sigterm_is_restart_(briefing.passes_sigint),
+        invocation_(briefing.invocation),
         succession_(std::move(succession)),
         metrics_(serve_metrics(succession_.configuration().metrics_address)),
         host_(loop_, briefing, succession_.configuration(), totals_file,
@@ -118,7 +119,7 @@ class Worker {
       if (is_ending_) return;
       await_signal();
       if (number == SIGHUP) return reload(nullptr);
-      if (number == SIGTERM) return end_for_restart();
+      if (number == SIGTERM && sigterm_is_restart_) return end_for_restart();
       end(false, false);
     });
   }
@@ -235,6 +236,7 @@ class Worker {
   bool is_ending_ = false;
   bool has_successor_ = false;
   bool needs_keeper_ = true;
+  bool sigterm_is_restart_;
   base::Descriptor legacy_;
   Invocation invocation_;
   Succession succession_;

@@ -59,12 +59,12 @@ def connect(a, b, vm="vm1", rounds=None, port=0):
     a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
     b("c = l.accept()[0]; l.close()\n0")
     if rounds is None:
-        warm_onto_rings(a, b)
+        warm_onto_rings(a, b, longest_pause=2)
     else:
         warm(a, b, rounds)
 
 
-def warm_onto_rings(a, b):
+def warm_onto_rings(a, b, longest_pause=0.1):
     """Makes 300 exchanges. The last 50 come slowly for as long as a busy machine holds the agent up."""
     data_segments = "c.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:].hex()"
     warm(a, b, 250)
@@ -74,7 +74,7 @@ def warm_onto_rings(a, b):
         if PLAIN or a(data_segments) == before:
             warm(a, b, left)
             return PLAIN or call_witness()  # while the programs' own counts are there
-        time.sleep(0.1 if left >= 25 else 2)
+        time.sleep(0.1 if left >= 25 else longest_pause)
     raise NotSetUp(f"the connection did not reach rings:\n{nw('ss')}")
 
 
