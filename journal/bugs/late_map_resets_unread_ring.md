@@ -7,6 +7,7 @@ This bug is open. Release 0.5.0 does not have it.
 **How it showed.** A recall is an ordinary send, so a map that had taken the writer since its ring write got those bytes. One that adds a header gave `traced: POST /a` for `POST /a`, with no error.
 
 **What we did.** The recall asks before and after each send whether a map's program gets the socket's sends, and resets the connection if so. The guest and the agent share that code.
+The reader [still gets the ring's bytes](../keeping-recalled-bytes.md) before that reset.
 
 | Option | Verdict |
 |---|---|

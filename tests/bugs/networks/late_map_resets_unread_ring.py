@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Status: open
-# Fault: A BPF socket map with a program for sends takes a socket whose ring has unread bytes. If they must then be recalled, the connection is reset. Release 0.5.0 delivered them.
+# Fault: A BPF socket map with a program for sends takes a socket whose ring has unread bytes. If they must then be recalled, the reader gets them and then a reset. Release 0.5.0 kept the connection.
 # Harm: reset
 # Rank: 78
 # Why: The program would get the recalled bytes, and nothing shows beforehand whether it would change them.
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import harness
 from rig.pair import CONTROL, End, connect, need_ring_bytes, run
+from rig.verdict import need
 
 sys.path.append(str(Path(harness.__file__).parents[1] / "rerouting"))
 from foreign_map import ForeignMap  # noqa: E402
@@ -27,8 +28,9 @@ def is_reset():
     need_ring_bytes(reader)
     foreign.add(writer)
     writer("outcome(lambda: c.shutdown(socket.SHUT_WR))")
-    print("the reader gets", repr(came := reader("outcome(lambda: c.recv(9).decode())")))
-    return came != "unread"
+    print("the reader gets", came := [reader("outcome(lambda: c.recv(9).decode())") for _ in range(2)])
+    need(came[0] == "unread", "that is a worse bug than this one")
+    return came[1] != ""
 
 
 run(is_reset)
