@@ -16,7 +16,6 @@
 namespace nearwire::agent {
 namespace {
 
-using channel::Atomic;
 using channel::Fate;
 using channel::Header;
 using channel::Run;
@@ -113,9 +112,8 @@ void judge_dead_peer(int socket, const SlotEnd& end, const PeersVm* peers_vm) {
                               ? peers_vm != nullptr || !peer.may_have_heir()
                               : peers_vm != nullptr && !peer.may_have_heir() && has_outlived_it(*peers_vm);
   // Clang has no compare-and-swap for an enum.
-  reinterpret_cast<Atomic<uint8_t>&>(peer.fate).replace(
-      static_cast<uint8_t>(Fate::kUnjudged),
-      static_cast<uint8_t>(was_killed ? Fate::kKilled : Fate::kInDoubt));
+  __sync_bool_compare_and_swap(reinterpret_cast<uint8_t*>(&peer.fate), static_cast<uint8_t>(Fate::kUnjudged),
+                               static_cast<uint8_t>(was_killed ? Fate::kKilled : Fate::kInDoubt));
 }
 
 // A socket that has sent its FIN sends no window probe, but it answers a stray SYN (RFC 5961).
