@@ -42,6 +42,7 @@ def case(rig):
         checked = sh(NEARWIRE, "agent", "--check", "--config", host.config, "--name", name, check=False)
         expect("the host", name, checked.stderr or json.loads(checked.stdout)["configuration"]["settings"]["name"])
 
+    vm = rig.vm("vm2", "10.77.0.12")  # The first namespace has had a tenant under other names.
     tenant, ten = (["--tenant", ""], "10") if CONTROL else (["--tenant="], "010")
     expect("the incarnation", "10", ask("vm", "add", "vm", "--netns", vm.netns, "--incarnation", ten))
     ask("vm", "add", "vm", "--netns", vm.netns, "--pid", f"  {rig.anchor().pid}")  # as ps pads it

@@ -38,7 +38,7 @@ def guest(is_control):
     bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     session = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     session.connect("\0nearwire-agent")
-    socket.send_fds(session, [struct.pack("4I", 1, 7, 7, 0)], [mailbox, bell.fileno()])  # Hello
+    socket.send_fds(session, [struct.pack("4I", 1, 8, 8, 0)], [mailbox, bell.fileno()])  # Hello
     time.sleep(0.3)
     held = [mmap.mmap(punched, SIZE, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(MAPPINGS)]
     print("ready")

@@ -29,7 +29,7 @@ def user(lingers):
 
     def session(bell):
         (s := socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)).connect("\0nearwire-agent")
-        socket.send_fds(s, [struct.pack("4I", 1, 7, 7, 0)], [mailbox, bell.fileno()])  # Hello
+        socket.send_fds(s, [struct.pack("4I", 1, 8, 8, 0)], [mailbox, bell.fileno()])  # Hello
         return s
 
     plain_bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
