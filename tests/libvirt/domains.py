@@ -28,7 +28,8 @@ hostname {name}.test
 ip link add br0 up type bridge; ip link set eth0 master br0
 ip address flush dev eth0; ip address add {address}/24 dev br0
 mkdir dev changes sockets
-mount -t tmpfs dev dev; mount -t tmpfs changes changes; mkdir dev/net dev/pts changes/etc changes/work
+mount -t tmpfs -o mode=755 dev dev; mount -t tmpfs changes changes
+mkdir dev/net dev/pts changes/etc changes/work
 cp -a /dev/null /dev/zero /dev/random /dev/urandom /dev/stdin /dev/fd dev; cp -a /dev/net/tun dev/net
 mount -t devpts pts dev/pts; umount -n --lazy /dev; mount -n --move dev /dev
 mount -t overlay -o lowerdir=/etc,upperdir=changes/etc,workdir=changes/work etc /etc

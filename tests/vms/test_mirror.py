@@ -35,7 +35,8 @@ def run_share(vm, state, index):
     command = PROGRAMS[0], f"--gtest_filter={selection}", "--gtest_brief=1"
     with vm.start_on_socket(*command, user=0, env=env, log="/tmp/log") as requests:
         requests.settimeout(None)
-        while requests.recv(1) == b"m":
+        lines = requests.makefile("rb")
+        while lines.readline().startswith(b"m"):
             vm.depart()
             vm.arrive()
             requests.send(b"k")

@@ -95,7 +95,7 @@ bool register_case([[maybe_unused]] const char* suite, const char* name, Body bo
 void migrate() {
   const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
   char request[256] = "m";
-  (void)snprintf(request + 1, sizeof request - 1, "%s.%s", test.test_suite_name(), test.name());
+  (void)snprintf(request + 1, sizeof request - 1, "%s.%s\n", test.test_suite_name(), test.name());
   must(TEMP_FAILURE_RETRY(write(runner, request, strlen(request))), "asking for a migration");
   EXPECT_EQ(TEMP_FAILURE_RETRY(read(runner, request, 1)), 1) << "the migration failed";
 }
