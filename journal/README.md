@@ -57,6 +57,9 @@ programs through live migrations. Later versions are timed against it.
 - [One state machine for a socket](socket-state-machine.md)
 - [Socket options, and what the kernel's socket still says](socket-options.md)
 - [Keeping the kernel's socket up](upkeep.md)
+- [What a FIN or a reset stands for](endings.md)
+- [A reader keeps a recalled byte until its own kernel has it](keeping-recalled-bytes.md)
+- [A close waits for nobody](closing.md)
 - [How connections end](how-connections-end.md)
 - [A reader that dies on unread ring bytes](lost-bytes.md)
 - [Another thread closes a descriptor under a call](closing-under-a-call.md)
@@ -74,6 +77,8 @@ programs through live migrations. Later versions are timed against it.
 
 ## Forks, `exec` and passed sockets
 
+- [A new holder waits until nothing is owed](a-new-holder-waits.md)
+- [Only the kernel's word proves a death or an heir](proof-of-a-death.md)
 - [The agent's recall](the-agents-recall.md)
 - [Models of the recall](recall-model.md)
 - [Finding the heirs of an epoll set](finding-a-sets-heirs.md)
@@ -160,6 +165,7 @@ programs through live migrations. Later versions are timed against it.
 ## Firewalls and packet rewriters
 
 - [Rings obey the network](rings-obey-the-network.md)
+- [A write proves the network](a-write-proves-the-network.md)
 - [Keeping a firewall's memory of a connection on rings](firewalls.md)
 - [Sockets whose bytes another party handles](socket-maps.md)
 - [Bytes that a rewriter adds, and bytes that a map drops](added-and-dropped-bytes.md)
@@ -273,6 +279,7 @@ programs through live migrations. Later versions are timed against it.
 - [The bugs' scripts: filing, headers, one rig, and tests that could not fail](one-rig.md)
 - [Tests that can fail](tests-that-can-fail.md)
 - [CI's time](ci-time.md)
+- [Tests that changed with the rules for endings, and failures on the way](tests-changed-for-the-endings.md)
 - [How near the heavy tests come to their bars](heavy-tests-margins.md)
 
 ## Independent checks and soaks

@@ -4,6 +4,29 @@
 
 ## 0.6.0
 
+### Where connections end or change hands
+
+- Bytes that have arrived in a ring are no longer lost to a later reset, kill or crash, and none comes twice after a change of user or near the descriptor limit.
+- A crash no longer reads as an end of file when its address is used again, and a killed program's reader no longer waits for ever if a packet is lost.
+- A child's bytes or FIN no longer overtake its parent's, and its half-close no longer resets the peer.
+- A killed writer's last bytes reach the socket's next holder after a departure, under another user, beyond `rmem_max` and, with `CAP_NET_ADMIN`, without loopback.
+- A process's exit no longer touches other programs' descriptors.
+- A close, an exit or an `exec` on unread bytes resets as TCP does, and a failed `exec` leaves no trace. `close` and `shutdown` no longer stall a second for each socket while the agent is away.
+- A close delivers every byte when TCP is short of memory or the peer's window is tiny. Send buffers pass 1 MiB only for bursts that the peer has read, and rings respect `tcp_notsent_lowat`.
+- An ended VM's last bytes survive its own slow link, and its finished connections are not aborted.
+- Recalls go on if other software hides or detaches the tickets.
+- A read no longer gives `EAGAIN` just after `poll` has shown bytes, and a socket that takes a new slot keeps its edges.
+
+### Rules, sharing and other programs
+
+- Firewall rules hold for idle, pooled, loopback and link-local connections, and a firewall's quick restart resets none. A reload keeps `tcp.ports`.
+- Turning `wide_families` off takes effect, a worker that changes user loses its siblings' channel, and claimed slots stay within the budget.
+- Declarations survive a full disk, a power cut and a restore. `unset`, restarts, checkpoints and discovery follow them.
+- `trial` and `capture` no longer get containers killed for memory. Nearwire no longer disturbs the passing of descriptors, net_cls classes or other programs for `getsockopt`.
+- Programs with glibc before 2.16 no longer get `ENOSYS`, and `execveat` and `pidfd_getfd` work where libc lacks them. From Linux 6.8 the loader obeys Landlock.
+- A program that turns on Syscall User Dispatch before its first socket stays on TCP, and Go programs no longer pay for idle threads at each sleep.
+- `doctor` names forking servers of an earlier release, and `vm depart` works after a restart into 0.5.0.
+
 ### Rings from a connection's birth
 
 The kernel now [proves a connection's two ends](../docs/install.md#tickets) at its handshake, and they take rings by themselves, for their first or second request.

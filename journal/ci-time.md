@@ -76,3 +76,13 @@ This changes no test's limits, but it does make races rarer in CI, which could h
 
 The first whole run after these changes passed all 926 tests, in 22.5 minutes: 103 s to build, 369 to lint on 24 cores, 331 on own cores and 541 on shared ones.
 `splice_and_new_holder_resets` ended that last phase nearly alone. The rig's new wait for rings had taken it from 14 s to 191, since most of its connections never get them. It has its own warm-up again.
+
+## Caches, and the tests first
+
+A whole run had grown to 40 minutes, of which about 15 went on files that had not changed.
+
+- All three builds and those of earlier releases go through ccache, with paths relative to the checkout, so a fresh clone finds them.
+- `.ci/tidy.py` remembers each pass of clang-tidy by a hash of the file with its headers written in, its options and its settings. A failure is never remembered.
+- The shared phase comes before the quiet one and the linters, since it has most of the tests and so most of the failures.
+
+A machine with no cache does the same work as before.

@@ -12,3 +12,12 @@
 - An idle program keeps an ended channel mapped until its next socket call, if it sleeps outside `poll`, epoll and `accept` or shares an epoll set between threads and processes. So does one with threads that sleeps in `accept` after it has been near its descriptor limit.
 - If a new agent is frozen for over a second while it recovers, a child of a worker that was killed just then can [wait for seconds and lose its connection](promises-of-0.6.0.md#what-broke).
 - On overloaded cores, a read that does not block can give fewer bytes than a peek has just shown. The next read gives the rest.
+- A kill in the middle of a recall, after a drain, gives every byte and then a reset. A child that is already reading, or a reader that CRIU has restored, gets only the part of a failed recall that its kernel has, and then the error.
+- A holder with a slot and the kernel's TLS layer sends a FIN where it means a reset.
+- `shutdown(SHUT_RDWR)` resets if recalled bytes take over 0.2 s to arrive, or exceed half the receive buffer. `splice` and `SO_RCVLOWAT` may wait a second for each socket while the agent is frozen.
+- A process that takes a socket with `pidfd_getfd` does not undo a close's reset, or carry out a shutdown that was put off.
+- With hidden tickets, a writer that sleeps in a call which cannot be repeated is not roused to recall. A host that falls silent still has its finished sockets reset.
+- A loan resets a socket's `net_prio` index, and its `net_cls` class where the agent's cgroups are read-only, as under the chart. `setgroups` does not part a family.
+- A family's pool does not grow while one of its workers is idle.
+- After the upgrade, a program of 0.5.0 with unread ring bytes can get `ENOBUFS` from `SO_RCVLOWAT` or `O_ASYNC`. A repeated `vm add` under QEMU can overwrite a newer declaration.
+- A static container that is not root's does not start if `/dev` has mode 700. Where the agent may not call `pidfd_getfd`, as under nspawn, rings are still granted.

@@ -10,4 +10,4 @@ The state `migrating` starts the most processes, which is why it failed there. T
 
 **Fix.** The agent borrows only a socket that it has found by its inode, and only if its process had forked.
 
-**Test.** The script for a bystander's closed sockets forces the same loan.
+**Test.** `tests/bugs/epoll/search_for_heirs_keeps_strangers_sockets_open.py` shows the same loan.
