@@ -17,3 +17,5 @@ The last that was known not to be [is fixed](killed_spawn_loses_sockets_news.md)
 Doing the child's work in a helper process would cover them all, but the parent would then wake on the helper's stack and thread record.
 
 **Test.** `tests/bugs/fork_and_exec/killed_vfork_child_hangs_parent.py`, which kills a child after each of its 190 or so calls, and checks both streams each time.
+
+**It came back** when every end of rings began to ask whether the peer had died. That question held the lock on the peer's bell, which a vfork child had been spared only for ringing it. Both now go through `Mapping::with_their_bell`.

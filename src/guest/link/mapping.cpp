@@ -198,10 +198,10 @@ bool map_shared(Mapping& mapping, int memory, bool is_whole) {
 bool Mapping::has_peer_died(uint32_t slot) {
   const uint32_t peers_desk = peers_desk_in(slot);
   const channel::Desk& peer = shared->desk(1 - side, peers_desk);
-  const Locked locked(their_bell_lock);
-  const int their_bell = their_bells[peers_desk];
-  return peer.has_died() || (!sealed() && peer.has_locked_bell.load() != 0 && their_bell >= 0 &&
-                             !find_mark(their_bell, wire::kHolderMark) && peer.has_locked_bell.load() != 0);
+  return with_their_bell(peers_desk, [&](int their_bell) {
+    return peer.has_died() || (!sealed() && peer.has_locked_bell.load() != 0 && their_bell >= 0 &&
+                               !find_mark(their_bell, wire::kHolderMark) && peer.has_locked_bell.load() != 0);
+  });
 }
 
 // With no lock to go by, the agent's word follows the reset.

@@ -72,6 +72,14 @@ struct alignas(64) Mapping {
   uint32_t most_blocks;
   DeviceBell device_bell;  // between two kernels, in place of theirs
 
+  // The child of a vfork has descriptors of its own, and could be killed with the lock.
+  template <typename Use>
+  auto with_their_bell(uint32_t their_desk, Use use) {
+    if (in_vfork_child(front::this_thread())) return use(their_bells[their_desk]);
+    const Locked locked(their_bell_lock);
+    return use(their_bells[their_desk]);
+  }
+
   [[nodiscard]] channel::Doorbell& doorbell() const { return *own_doorbell; }
   [[nodiscard]] channel::Doorbell& their_doorbell(uint32_t peers_desk) const {
     return shared->doorbell_of(1 - side, peers_desk);

@@ -14,13 +14,10 @@ constexpr int64_t kUsualHold = 100 * kMicrosecond;
 // A hold that lasts this long was a mistake: the thread went on to compute, or lost its core.
 constexpr int64_t kOverrun = 5 * kUsualHold;
 
-// A writer holds nothing else that keeps the descriptor open. The child of a vfork has a table of its own,
-// and could be killed with the lock.
+// A writer holds nothing else that keeps the descriptor open.
 [[gnu::hot]] void ring_their_bell(Mapping& mapping, uint32_t desk) {
   if (mapping.joins_two_kernels) return mapping.device_bell.ring();
-  if (in_vfork_child(front::this_thread())) return ring_bell(mapping.their_bells[desk]);
-  const Locked locked(mapping.their_bell_lock);
-  ring_bell(mapping.their_bells[desk]);
+  mapping.with_their_bell(desk, [](int bell) { ring_bell(bell); });
 }
 
 void ring_own_bell(const Mapping& mapping) {
