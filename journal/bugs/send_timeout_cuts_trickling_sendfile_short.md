@@ -18,3 +18,6 @@ Sampling `ss` showed the cause. A recall sends packets of the largest size, the 
 The reader already tells the writer how much it has taken from TCP, so a `sendfile` now also starts its timeout again for each 64 KiB that has been read. No room is lent.
 
 **Test.** `tests/bugs/sockets/send_timeout_cuts_trickling_sendfile_short.py`
+
+**With smaller send buffers** it came back in about one run in eight. The reader takes 64 KiB in three reads, which last just over one timeout, so each wait was a near thing. A buffer that no longer grows ahead of the reader meant three times as many waits.
+At a timeout, half as much now counts, which is the least step that we had seen on TCP.

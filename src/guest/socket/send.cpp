@@ -388,10 +388,10 @@ class Transmission {
     // The kernel makes another send, with the whole timeout, after each piece, and after one that has moved
     // bytes before it timed out.
     // A recall's large packets open the window in larger steps than TCP's would, so a piece that has been
-    // read counts too.
+    // read counts too. On TCP, half of one opens it before the timeout.
     const bool is_new_send =
         transfer_.goes_in_pieces &&
-        (taken_by_reader() - taken_from_ >= kKernelsPiece ||
+        (taken_by_reader() - taken_from_ >= kKernelsPiece / (has_timed_out_ ? 2 : 1) ||
          (has_timed_out_ ? transfer_.done > timed_out_at_ : transfer_.done - timed_from_ >= kKernelsPiece));
     if (has_timed_out_) timed_out_at_ = transfer_.done;
     if (!std::exchange(waited_, true) || is_new_send) {
