@@ -154,10 +154,17 @@ def channel_mappings(pid):
         name, *values = line.split()
         if not name.endswith(":"):
             if is_channel := "nearwire-channel" in line:
-                found.append({})
+                found.append({"name": line.split("channel:")[1].split(":")})
         elif is_channel:
             found[-1][name[:-1]] = int(values[0]) << 10 if values[-1] == "kB" else values
     return found
+
+
+def count_peers(lab, mappings):
+    """A pair whose meeting was declined at first has a channel for its offer, and may get one for claims."""
+    kinds = [(frozenset(each["name"][2:4]), each["name"][4]) for each in mappings]
+    assert len(set(kinds)) == len(mappings) == host0(lab)["channels"], kinds
+    return len({pair for pair, _ in kinds})
 
 
 def fill(lab, reader, peers, writes):
@@ -182,7 +189,7 @@ def test_mlockall_fills_only_the_start_of_each_channel(lab, when):
     reader = lab.start("vm0", PYTHON, "-c", program, 8, stdin=subprocess.PIPE)
     unread = fill(lab, reader, 8, 1)
     mappings = channel_mappings(reader.pid)
-    assert len(mappings) == 8
+    assert count_peers(lab, mappings) == 8
     for mapping in mappings:
         assert mapping["Size"] < MIB // 2 and "dd" in mapping["VmFlags"], "dd keeps it out of a core file"
         assert when == "after" or mapping["Rss"] <= 64 << 10
@@ -256,7 +263,8 @@ def test_a_reader_in_a_memory_cgroup_bears_the_recall_of_many_rings(lab):
             reader.wait_for_output("listening")
             (group / "cgroup.procs").write_text(str(reader.pid))
             unread = fill(lab, reader, 12, 128)
-            assert len(channel_mappings(reader.pid)) == 12 and lab.totals()["shm_bytes"] > 12 * 8192
+            assert count_peers(lab, channel_mappings(reader.pid)) == 12
+            assert lab.totals()["shm_bytes"] > 12 * 8192
             assert int((group / usage_file).read_text()) < limit // 2
             lab.cli("agent", "drain")
             print(file=reader.stdin, flush=True)

@@ -41,7 +41,7 @@ def test_the_services_commands_give_the_whole_machine_tickets(make_lab):
     lab.wait_for_ring_traffic(120)
     maps = Path(f"/proc/{client.pid}/maps").read_text()
     assert programs() == 2
-    assert re.search(r"nearwire-channel\S*:[1-9]\d* ", maps), "a channel that ends in a name is claimed"
+    assert re.search(r"nearwire-channel\S*:[1-9]\d*:0 ", maps), "a channel with two names is claimed"
     lab.cli("agent", "drain")
     lab.cli("tickets", "detach")
     assert programs() == 0
