@@ -68,13 +68,22 @@ class Stream:
             assert time.monotonic() < deadline, "the connection does not get rings"
 
     def leave_unread(self, reader, count):
-        """Stops the reader, and puts so many bytes in its ring."""
-        self.await_rings()
-        reader.signal("STOP")
+        """Stops the reader, and puts so many bytes in its ring.
+
+        A move's last change of the host's links can come late, and sends the next write over TCP.
+        """
         line = f"grep -h State /proc/{reader.pid}/task/*/status | sort -u"
         stopped = "State:\tT (stopped)\n"
-        wait_until(lambda: reader.vm.run("sh", "-c", line, plain=True) == stopped, "SIGSTOP", PATIENCE)
-        assert self._sends_on_ring(self.peer_of(reader), count)
+        for _ in range(3):
+            self.await_rings()
+            reader.signal("STOP")
+            wait_until(lambda: reader.vm.run("sh", "-c", line, plain=True) == stopped, "SIGSTOP", PATIENCE)
+            if self._sends_on_ring(self.peer_of(reader), count):
+                return
+            print("the write missed its ring", flush=True)
+            reader.signal("CONT")
+            self.settle()
+        raise AssertionError("three writes have missed their ring")
 
     @contextlib.contextmanager
     def flowing(self):
