@@ -60,6 +60,7 @@ programs through live migrations. Later versions are timed against it.
 - [What a FIN or a reset stands for](endings.md)
 - [A reader keeps a recalled byte until its own kernel has it](keeping-recalled-bytes.md)
 - [A close waits for nobody](closing.md)
+- [What the rules for endings cost](cost-of-the-endings.md)
 - [How connections end](how-connections-end.md)
 - [A reader that dies on unread ring bytes](lost-bytes.md)
 - [Another thread closes a descriptor under a call](closing-under-a-call.md)

@@ -86,3 +86,5 @@ A whole run had grown to 40 minutes, of which about 15 went on files that had no
 - The shared phase comes before the quiet one and the linters, since it has most of the tests and so most of the failures.
 
 A machine with no cache does the same work as before.
+
+With warm caches, a fresh clone of 4406c496 took 32 minutes: 45 s to build, 83 for the fixtures, 913 on shared cores, 786 on own cores and 83 to lint. A failing test that waited for 390 s lengthened the third phase, which had taken 663 s before. So the aim of 27 is missed. The tests themselves are now all but four minutes of it.

@@ -21,3 +21,4 @@
 - A family's pool does not grow while one of its workers is idle.
 - After the upgrade, a program of 0.5.0 with unread ring bytes can get `ENOBUFS` from `SO_RCVLOWAT` or `O_ASYNC`. A repeated `vm add` under QEMU can overwrite a newer declaration.
 - A static container that is not root's does not start if `/dev` has mode 700. Where the agent may not call `pidfd_getfd`, as under nspawn, rings are still granted.
+- When a process that has forked is killed on unread ring bytes, its peer's `poll` can [show a FIN just before the reset](bugs/forked_readers_death_shows_a_fin_first.md).
