@@ -35,4 +35,4 @@ Models that had not written the changes read them. The last column has their ver
 | `agent_memory`, twice under load | It counted nine mappings for eight peers. A pair whose meeting is declined gets a channel for its offer, and its peer's wish can then bring one for claims. That was forced once, by failing the agent's calls. The two failures' own trigger is unproven, so the test now prints the channels' names |
 | `killed_vfork_child_hangs_parent`, `send_timeout_cuts_trickling_sendfile_short` | The new rules had brought both bugs back. Their entries say how |
 | `vms.migration`, in the last whole run | Its write for a stopped reader went over TCP. We infer a late network event of the move before it: a forced change of the host's routes does the same. The set-up is now tried three times, and still demands the ring. It then passed four runs, in one of which it missed once. Nobody else has read that change |
-| `differential.sequences`, once in 44 runs | [Open](bugs/forked_readers_death_shows_a_fin_first.md) |
+| `differential.sequences`, once in 45 runs | [Open](bugs/forked_readers_death_shows_a_fin_first.md) |
