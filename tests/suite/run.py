@@ -74,10 +74,11 @@ def run_phase(build, selection, title, cores_for_each):
 
 
 def telling_lines(output, most):
-    """The first complaints of a sanitizer, the failed cases, other complaints, and then the last lines."""
-    output = re.sub(r"^evidence: .*\n", "", output, flags=re.MULTILINE)
+    """The first complaints of a sanitizer, sequences to replay, failed cases, and then the last lines."""
+    output = re.sub(r"^(evidence: |--- .* -- ).*\n", "", output, flags=re.MULTILINE)
     complaints = [
         r"^SUMMARY: \w+Sanitizer.*",
+        r"^.*\n.*\nNEARWIRE_REPLAY=.*",
         r"^\[  FAILED  \] \S+\.\S+|^FAILED \S+::.*",
         r"^_+ .*test_.* _+$|^\S+: in test_.*\n.*|^E (?! +\+ ).*",
         r"^\S+: Failure\n(?:.*\n){0,6}?\[  FAILED  \].*|^\S+: Failure\n(?:.*\n){0,4}",
@@ -103,7 +104,7 @@ def report(build, results):
     for result in failures:
         print(f"FAILED {result.name}")
         for line in telling_lines(result.output, max(CLOSING_LINES // len(failures) - 1, 0)):
-            print(f"  | {line[:300]}")
+            print(f"  | {line[:2000]}")
     # A linter or a build is no test, but counts if it fails.
     counts = collections.Counter(
         outcome

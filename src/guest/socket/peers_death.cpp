@@ -180,6 +180,12 @@ bool has_bytes_at_stake(const Socket& socket) {
          !socket.has(Fact::kHasFailed);
 }
 
+bool is_fin_in_doubt(const Socket& socket) {
+  return socket.has(Fact::kKernelHasEnded) && !socket.has(Fact::kPeerHasClosed) &&
+         has_bytes_at_stake(socket) && socket.mapping->has_peer_died(socket.slot_index) &&
+         !has_written_behind_end(socket);
+}
+
 bool may_lack_ring_bytes(const Socket& socket) {
   const bool may_be_in_ring =
       socket.slot.load() != nullptr

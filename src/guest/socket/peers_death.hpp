@@ -46,6 +46,10 @@ bool has_peer_died_alone(const Socket& socket);
 // Whether a FIN may mean that the peer has died on unread bytes.
 bool has_bytes_at_stake(const Socket& socket);
 
+// Whether a wait has met the FIN of a dead reader that may have an heir. Only that end's kernel can tell, by
+// its answer to the recalled bytes.
+bool is_fin_in_doubt(const Socket& socket);
+
 // Before a write behind bytes that the reader has left unread for a while. A program that only writes would
 // otherwise depend on the agent for the news of a death.
 inline bool is_time_to_look_for_death(const channel::Ring& outgoing, int64_t now) {

@@ -22,6 +22,7 @@
 #include "guest/link/sleep.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/socket/changing_hands.hpp"
+#include "guest/socket/peers_death.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/masked_sleep.hpp"
@@ -80,6 +81,15 @@ void hold_for_wait(int descriptor) {
   if (file == nullptr) return;
   begin_holding(static_cast<Socket&>(*file));
   release(*file);
+}
+
+// Finds out, as a read would, whether the peer's FIN stands for a reset.
+[[gnu::cold]] uint32_t events_once_settled(const PollList::Entry& entry) {
+  File* file = acquire(Kind::kSocket, entry.descriptor);
+  if (file == nullptr) return poll_now(entry.descriptor, entry.events);
+  const OnExit released([file] { release(*file); });
+  settle_at_end(static_cast<Socket&>(*file));
+  return current_events(static_cast<Socket&>(*file), entry.events);
 }
 
 class Poll {
@@ -291,6 +301,8 @@ class Poll {
         events = finding.source == Source::kRings
                      ? current_events(static_cast<Socket&>(*file), entry.events)
                      : amend_events(static_cast<Socket&>(*file), events, entry.events);
+        if ((events & POLLERR) == 0 && is_fin_in_doubt(static_cast<Socket&>(*file)))
+          events = events_once_settled(entry);
         break;
       case Kind::kEpoll:
         events |= events_of_set(*file, entry);

@@ -143,6 +143,8 @@ std::vector<std::vector<Step>> rare_sequences() {
       {kill, {kShutdown, 1, SHUT_WR}, {kDie, 1}, {kSend, 0, 0, 1}, {kPoll, 0}},
       {{kWatch, 0}, {kWatch, 1}, kill, {kReset, 1}},
       {kill, {kDie, 1}},
+      // A reader that may have an heir dies on unread bytes, and its kernel sends a FIN.
+      {{kStandBy, 1}, {kSend, 0, 0, 14}, {kSend, 1, 0, 375'597}, {kDie, 1}},
   };
 }
 
