@@ -12,7 +12,7 @@ and a pause of 5 s cost one host its 24. Plain TCP kept all of its own. `fleet.p
 | A longer default for every silence | It gives up the promise of 2 s for a host's crash |
 | 1.4 s for one host, and two minutes for three or more together | A prototype took the rack's cut to no reset. But the errors for a rack's loss of power took 120 s under the default, and the pause still cost 20 connections |
 | A second setting for several hosts | Two numbers that nobody has the data to choose |
-| **One word, `"patient"`** | Chosen. The agent's default keeps the promise, and the chart takes the word |
+| **One word, `"patient"`** | Chosen. The agent's default keeps the promise. The chart took the word, [and no longer does](bugs/chart_delays_a_dead_nodes_errors.md) |
 
 It waits 61.4 s for one host and 121.4 s for several, so that a silence of a whole minute or two is still ridden out. Hosts are several from two on, since a rack may have only two.
 The prototype grouped hosts at the verdict on each, within 1 s. That misses a host whose neighbour falls silent a moment later, so each verdict now groups all silences that began within 10 s of its own.

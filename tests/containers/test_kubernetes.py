@@ -171,17 +171,17 @@ def test_with_no_cluster_to_ask_the_chart_makes_no_key():
     assert "kind: Secret" not in render("fleet.existingSecret=own").stdout
 
 
-def test_the_charts_agents_are_patient_unless_told_otherwise():
+def test_the_charts_agents_are_patient_only_if_told_so():
     def settings(*values):
         made = yaml.safe_load_all(render("fleet.existingSecret=own", *values).stdout)
         (agents,) = [each for each in made if each["kind"] == "DaemonSet"]
         words = agents["spec"]["template"]["spec"]["containers"][0]["args"]
         return dict(word.split("=", 2)[1:] for word in words if word.startswith("--set="))  # The last counts.
 
-    assert settings()["fleet.partition_ms"] == "patient"
+    assert "fleet.partition_ms" not in settings()
     assert settings()["cgroup"] == "/sys/fs/cgroup"
     assert settings()["fleet.listen"].endswith(":9742")
-    assert settings("settings.fleet.partition_ms=1400")["fleet.partition_ms"] == "1400"
+    assert settings("settings.fleet.partition_ms=patient")["fleet.partition_ms"] == "patient"
 
 
 def test_the_chart_has_the_version_of_the_program():

@@ -14,8 +14,7 @@ runtimeClass: nearwire
 namespaceLabels: true
 
 # The agent's settings, with the keys of agent.toml, such as {budget: 512Mi, tcp.ports: [22]}.
-# Here fleet.partition_ms is "patient" unless you set it, so a node may be silent for a minute, and several for two.
-# And cgroup is /sys/fs/cgroup. Its programs stay until the node restarts, or `nearwire tickets detach` runs there.
+# Here cgroup is /sys/fs/cgroup. Its programs stay until the node restarts, or `nearwire tickets detach` runs there.
 settings: {}
 
 fleet:

@@ -63,7 +63,6 @@ spec:
             - --set=fleet.listen=[$(NODE_ADDRESS)]:{{ include "nearwire.fleetPort" . }}
             - --set=fleet.peers={{ .Release.Name }}-fleet.{{ .Release.Namespace }}.svc
             - --set=fleet.key_file=/etc/nearwire/fleet/key
-            - --set=fleet.partition_ms=patient
             - --set=cgroup=/sys/fs/cgroup
             {{- with .Values.metricsPort }}
             - --set=metrics.listen=:{{ . }}
