@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "agent/fleet/transport.hpp"
@@ -120,7 +121,11 @@ bool Census::has_overheard_all() const {
          counts_.established - counted_.established <= counts_.opened() - counted_.opened();
 }
 
+// A call that is made between the counts and the end of the listing is never explained, and so brings on
+// another listing. A census may have waited long for its turn, so one that is listening counts again.
 std::vector<sockets::Flow> Census::list(Time asked) {
+  overhear();
+  const TrafficCounters::Connections before = handshakes_ ? counters_.connections() : counts_;
   if (is_listening_cheaper_ && !handshakes_) {
     const base::NetnsVisit visit(vm_->netns());
     probes_.emplace();
@@ -131,11 +136,16 @@ std::vector<sockets::Flow> Census::list(Time asked) {
   listing_took_ = std::chrono::steady_clock::now() - began;
   listed_ = asked;
   if (!handshakes_) return flows;
+  // These may be younger than the table of translations, so the next census looks them up.
+  if (before.opened() != counts_.opened()) {
+    std::ranges::copy_if(flows, std::back_inserter(fresh_),
+                         [this](const sockets::Flow& flow) { return !known_.contains(hash_of_flow(flow)); });
+  }
   known_.clear();
   most_known_ = flows.size() + kMostOverheard;
-  explained_ = counts_;
+  explained_ = before;
   overhear();
-  explained_.dialled = counts_.dialled;  // those answers may be to calls that had been counted
+  explained_.dialled = before.dialled;  // those answers may be to calls that had been counted
   for (const sockets::Flow& flow : flows) known_.insert(hash_of_flow(flow));
   return flows;
 }

@@ -1,5 +1,7 @@
 #include "agent/fleet/check/sweeper.hpp"
 
+#include <sched.h>
+
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -24,6 +26,8 @@ constexpr size_t kMostWaitingQueries = 1 << 18;
 constexpr int kRestPerCensus = 100;
 // The same between two VMs' reviews, which are in no hurry.
 constexpr int kRestPerReview = 4;
+// The agent outranks the programs, so a round takes only a quarter of the cores until it has lasted so long.
+constexpr Time kCalmCensuses = kHeartbeat;
 
 struct Member {
   enum class State { kResting, kStepping, kBehind };
@@ -43,6 +47,17 @@ struct Member {
 
 using Vm = std::shared_ptr<Member>;
 
+struct Uncounted {
+  Vm vm;
+  std::shared_ptr<const std::map<AddressKey, Time>> news;
+  Time asked;
+};
+
+size_t own_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
 }  // namespace
 
 // The mutex is over all of it, and over each Member but for its check and its census. Nothing under it waits.
@@ -61,6 +76,7 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
       while (!timers_.empty() && timers_.begin()->first <= now) wake(Vm(timers_.begin()->second));
       if (next_review() <= now) review_next(now);
       if (next_round() <= now) begin_round(lock);
+      if (hurry_from_ <= now) hurry();
       if (rest_from_ <= now) rest(now);
       const Time next = next_event();
       changed_.wait_until(lock, stop, Clock::time_point(std::clamp<Time>(next, now, now + 24h)),
@@ -137,8 +153,8 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
  private:
   [[nodiscard]] Time next_review() const { return unreviewed_.empty() ? kForever : reviews_from_; }
   [[nodiscard]] Time next_event() const {
-    return std::min(
-        {timers_.empty() ? kForever : timers_.begin()->first, next_review(), next_round(), rest_from_});
+    return std::min({timers_.empty() ? kForever : timers_.begin()->first, next_review(), next_round(),
+                     hurry_from_, rest_from_});
   }
   // A census that is late, such as a huge VM's, does not hold up the others' next.
   [[nodiscard]] Time next_round() const {
@@ -199,8 +215,26 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
     lock.lock();
     round_work_ = work;
     for (const Vm& vm : std::span(counted.begin(), stale)) vm->is_in_census = false;
-    for (const Vm& vm : std::span(stale, counted.end()))
-      censuses_.add([self = shared_from_this(), vm, news, asked] { self->count(vm, *news, asked); });
+    for (const Vm& vm : std::span(stale, counted.end())) {
+      uncounted_.push_back({vm, news, asked});
+      calm_censuses_.add([self = shared_from_this()] { self->count_next(); });
+      hurry_from_ = std::min(hurry_from_, now + kCalmCensuses);
+    }
+  }
+
+  void hurry() {
+    hurry_from_ = kForever;
+    for (size_t left = uncounted_.size(); left > 0; --left)
+      censuses_.add([self = shared_from_this()] { self->count_next(); });
+  }
+
+  void count_next() {
+    std::unique_lock lock(mutex);
+    if (uncounted_.empty()) return;
+    const Uncounted next = std::move(uncounted_.front());
+    uncounted_.pop_front();
+    lock.unlock();
+    count(next.vm, *next.news, next.asked);
   }
 
   void rest(Time now) {
@@ -262,8 +296,11 @@ class Sweeper::Schedule : public std::enable_shared_from_this<Schedule> {
 
   std::condition_variable_any changed_;
   const base::JobQueue steps_{SIZE_MAX, base::JobQueue::Growth::kAtOnce};
+  const base::JobQueue calm_censuses_{std::max<size_t>(1, own_cores() / 4), base::JobQueue::Growth::kAtOnce};
   const base::JobQueue censuses_{std::max(2U, std::thread::hardware_concurrency()),
                                  base::JobQueue::Growth::kAtOnce};
+  std::deque<Uncounted> uncounted_;
+  Time hurry_from_ = kForever;
   std::set<std::pair<Time, Vm>> timers_;
   std::map<AddressKey, std::set<Vm>> index_;
   std::map<AddressKey, Time> recent_;  // news that has yet to have its second round
