@@ -7,6 +7,7 @@
 #include "agent/channels/lease.hpp"
 #include "agent/local/door.hpp"
 #include "agent/local/examiner.hpp"
+#include "agent/local/intake.hpp"
 #include "agent/local/map_watch.hpp"
 #include "agent/local/network_watch.hpp"
 #include "agent/local/prober.hpp"
@@ -68,8 +69,7 @@ class Local : Session::Handler {
   static bool has_room_for_session(const Site& site);
   Session& begin_session(Site& site, Session::Greeting greeting);
   void greet(Site& site, Session::Greeting greeting);
-  void count_in_crowd(const Site& site, int change);
-  [[nodiscard]] bool is_ignored(const wire::Meet& wish) const;
+  [[nodiscard]] bool is_ignored(Session& asker, const wire::Meet& wish) const;
   void name_group(Session& session);
   void ask_to_meet(Session& session, const wire::Meet& wish);
   void close(Session& session);
@@ -91,6 +91,7 @@ class Local : Session::Handler {
   Prober prober_{rota_.loop(), broker_};
   MapWatch maps_{rota_.loop()};
   Homes homes_{rota_.loop()};
+  Intake intake_{rota_.loop(), [this] { broker_(to_broker::CrowdBegan{}); }};
   Examiner examiner_{rota_.loop(), broker_};
   std::map<VmId, std::unique_ptr<Site>> sites_;
   NetworkWatch networks_{rota_.loop(), sites_, broker_};
@@ -101,8 +102,6 @@ class Local : Session::Handler {
   std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(),
                                 sockets::Conntrack::kHelpersPorts.end()};
   bool keeps_first_exchange_ = false;
-  int crowd_ = 0;  // how many of the sessions count towards one
-  bool is_crowded_ = false;
   uint64_t numbers_ = 0;  // of sessions
 };
 

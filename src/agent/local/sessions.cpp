@@ -79,9 +79,8 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
   note_network_change(session->mailbox(), session->network_changed);  // likewise
   session->has_unknown_peers = may_have_channels;
-  session->mailbox().is_crowded.store(is_crowded_ ? 1 : 0);
   sessions_.emplace(session->id(), session.get());
-  count_in_crowd(site, 1);
+  intake_.add(&site, session->mailbox(), may_have_channels);
   site.sessions.insert(session);
   site.idle_guests.remove(pid);
   homes_.add(session->mailbox().home, pid, [&site](auto job) { site.errands.add(std::move(job)); });
@@ -110,21 +109,8 @@ void Local::greet(Site& site, Session::Greeting greeting) {
   site.discard(std::move(greeting.socket));
 }
 
-// For a session that is not among the site's. No few VMs can make a crowd, and so keep others on TCP. The
-// measurements are in journal/a-crowd-of-quiet-workers.md.
-void Local::count_in_crowd(const Site& site, int change) {
-  constexpr size_t kMostOfOneVm = 64;
-  constexpr int kCrowd = 1024;
-  if (site.sessions.size() < kMostOfOneVm) crowd_ += change;
-  if (is_crowded_ ? crowd_ > kCrowd / 4 * 3 : crowd_ < kCrowd) return;
-  is_crowded_ = !is_crowded_;
-  log::info(is_crowded_ ? "crowd_began" : "crowd_ended", {{"processes", sessions_.size()}});
-  for (const auto& [id, session] : sessions_) session->mailbox().is_crowded.store(is_crowded_ ? 1 : 0);
-  if (is_crowded_) broker_(to_broker::CrowdBegan{});
-}
-
-bool Local::is_ignored(const wire::Meet& wish) const {
-  return is_crowded_ && (wish.flags & wire::Meet::kIsBusy) == 0;
+bool Local::is_ignored(Session& asker, const wire::Meet& wish) const {
+  return (wish.flags & wire::Meet::kIsBusy) == 0 && !intake_.is_let_in(&asker.site(), asker.mailbox());
 }
 
 // Many processes never offer, and are spared the look.
@@ -136,7 +122,7 @@ void Local::name_group(Session& session) {
 // Reading a ticket takes its socket's lock, which the guest can hold. The rules may be newer than the watch's
 // last look at them. If either cannot be read, the broker hears no name and declines.
 void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
-  if (is_ignored(wish)) return;
+  if (is_ignored(session, wish)) return;
   name_group(session);
   if (session.name != 0) return broker_(to_broker::AskedToMeet{session.id(), session.name, wish});
   if (session.wishes.size() < wire::kMostChannels) session.wishes.push_back(wish);
@@ -164,7 +150,7 @@ void Local::ask_to_meet(Session& session, const wire::Meet& wish) {
     const Findings found = result.get();
     if (found.has_helpers) broker_(to_broker::HelpersFound{asker.site().id});
     if (found.host_has_helpers) broker_(to_broker::HostsHelpersFound{});
-    std::erase_if(asker.wishes, [this](const wire::Meet& each) { return is_ignored(each); });
+    std::erase_if(asker.wishes, [&](const wire::Meet& each) { return is_ignored(asker, each); });
     if (!asker.wishes.empty()) asker.name = found.name;  // the first wish to be heard has the kinship
     for (const wire::Meet& each : std::exchange(asker.wishes, {}))
       broker_(to_broker::AskedToMeet{id, found.name, each, found.kinship});
@@ -201,10 +187,11 @@ void Local::close(Session& session) {
   Site& site = session.site();
   count_bytes(session.mailbox(), totals_, site.name);
   homes_.remove(session.mailbox().home);
+  intake_.remove(&site, session.mailbox());
   session.close();
   told_of_far_.erase(&session);
   sessions_.erase(session.id());
-  if (site.sessions.erase(session.shared_from_this()) != 0) count_in_crowd(site, -1);
+  site.sessions.erase(session.shared_from_this());
 }
 
 void Local::act(to_local::HangUp& /*message*/, Session& session) {

@@ -93,20 +93,20 @@ void close_if_shared(Mapping& mapping) {
 }  // namespace
 
 void count_towards_busy(uint64_t points) {
-  constexpr uint64_t kBusy = 2048;
   constexpr int64_t kWithin = 2 * kSecond;
   constexpr int64_t kRemembered = 60 * kSecond;
-  if (mailbox->is_crowded.load() == 0) return;
+  const uint32_t busy_from = mailbox->busy_from.load();
+  if (busy_from == 0) return;
   const int64_t now = rough_now();
   const bool is_first = now >= traffic.counted_until.load();
   if (is_first) traffic.counted_until.store_release(now + kWithin);
   const uint64_t sum = (is_first ? 0 : traffic.points.load()) + points;
   traffic.points.store_release(sum);
-  if (sum >= kBusy) traffic.busy_until.store_release(now + kRemembered);
+  if (sum >= busy_from) traffic.busy_until.store_release(now + kRemembered);
 }
 
 bool is_too_quiet() {
-  return mailbox->is_crowded.load() != 0 && !is_busy();
+  return mailbox->busy_from.load() != 0 && !is_busy();
 }
 
 bool note_stranger(uint64_t name, uint64_t netns) {

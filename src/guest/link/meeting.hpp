@@ -1,8 +1,8 @@
 // How a process comes by a channel with the process that a ticket names (wire::Meet).
 //
 // A desk and a claim each cost what dozens of messages save, and a process that seldom runs finds all of a
-// channel cold. That matters where such processes are many. So on a crowded host, a process seeks no slot
-// unless it is busy. journal/a-crowd-of-quiet-workers.md has the figures.
+// channel cold. That matters where such processes are many. So until the agent lets it in
+// (agent/local/intake.hpp), a process seeks no slot unless it is busy.
 #pragma once
 
 #include <cstdint>

@@ -139,7 +139,7 @@ struct Mailbox {
   PortRanges tcp_ports;
   Atomic<uint32_t> keeps_first_exchange;  // on TCP
   Atomic<uint64_t> network_changed_at;    // the host's, its own or a peer's. Like nearwire_ticket::dialled_at
-  Atomic<uint32_t> is_crowded;            // so only busy processes get rings (guest/link/meeting.hpp)
+  Atomic<uint32_t> busy_from;  // if not 0, the process needs so much traffic (guest/link/meeting.hpp)
 
   // A tap's reader sets these before its notice: the first values of Tap::port and Tap::filled.
   Atomic<uint32_t> tap_port;

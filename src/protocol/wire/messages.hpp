@@ -129,7 +129,7 @@ struct Meet {
   // The first Meet of a session decides its family. The guest ends the session if its rights change.
   static constexpr uint8_t kIsNotDumpable = 1;
   static constexpr uint8_t kKeepsApart = 2;
-  // A crowded host hears no other. A guest may ask before it knows of the crowd.
+  // The agent hears no other from a process that it has not let in, which may not know that yet.
   static constexpr uint8_t kIsBusy = 4;
 
   Type type = Type::kMeet;
