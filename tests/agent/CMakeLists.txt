@@ -2,12 +2,12 @@ find_package(GTest REQUIRED)
 include(../support/pytest.cmake)
 
 add_executable(agent_test scripted_guest.cpp runs.cpp recall_test.cpp adoption_test.cpp backlog_test.cpp budget_test.cpp pairing_test.cpp
-                          crowd_test.cpp jobs_test.cpp life_test.cpp passing_test.cpp table_test.cpp rates_test.cpp recovery_test.cpp sealing_test.cpp settings_test.cpp
+                          crowd_test.cpp intake_test.cpp jobs_test.cpp life_test.cpp passing_test.cpp table_test.cpp rates_test.cpp recovery_test.cpp sealing_test.cpp settings_test.cpp
                           ${PROJECT_SOURCE_DIR}/tools/lab/hypervisor/copy.cpp)
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)
-foreach(suite Adoption Backlog Budget Crowd CrowdedBudget DefaultBudget EndedChannel Jobs Life Pairing Passing Rates Recall RecallAtDeath Recovery SealedMark Sealing Settings Survey TableTest Worker)
+foreach(suite Adoption Backlog Budget Crowd CrowdedBudget DefaultBudget EndedChannel Intakes Jobs Life Pairing Passing Rates Recall RecallAtDeath Recovery SealedMark Sealing Settings Survey TableTest Worker)
   string(TOLOWER agent_${suite} name)
   add_test(NAME ${name} COMMAND ${IN_OWN_SESSION} $<TARGET_FILE:agent_test> --gtest_filter=${suite}.*)
   set_tests_properties(${name} PROPERTIES TIMEOUT 300)

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <deque>
+#include <functional>
 
 #include "../sockets/connection.hpp"
 #include "agent/fleet/transport.hpp"
@@ -33,8 +34,9 @@ class Censuses : public testing::Test {
 
   static void run(const char* command) { ASSERT_EQ(system(command), 0); }  // NOLINT(cert-env33-c)
 
-  Census::Result take() {
+  Census::Result take(const std::function<void()>& while_it_waits = [] {}) {
     EXPECT_TRUE(census_.value().is_out_of_date());
+    while_it_waits();
     return census_.value().take(host_.value(), steady_now());
   }
 
@@ -124,6 +126,23 @@ TEST_F(Censuses, SoIsOneAfterMoreHandshakesThanAreKept) {
   for (int made = 0; made < 3000; ++made) const sockets::Connection passing(sockets::kFamilies[0]);
   const sockets::Connection last({AF_INET, "127.0.0.9"});
   EXPECT_THAT(take().peers, Contains(Address::parse("127.0.0.9")));
+}
+
+TEST_F(Censuses, ACallJustBeforeAListingNeedsNoOther) {
+  const base::Descriptor waiting = dial(Endpoint::parse("192.0.2.9:80"));
+  std::optional<sockets::Connection> early;
+  EXPECT_TRUE(take([&] { early.emplace(sockets::kFamilies[0]); }).is_whole);
+  EXPECT_FALSE(take().is_whole);
+}
+
+// The host's table of translations may be older than that call.
+TEST_F(Censuses, ButItsServiceAddressIsLookedUp) {
+  run("nft 'add table ip t; add chain ip t out { type nat hook output priority -100; };"
+      "add rule ip t out ip daddr 192.0.2.50 dnat to 192.0.2.60'");
+  const base::Descriptor waiting = dial(Endpoint::parse("192.0.2.9:80"));
+  base::Descriptor early;
+  EXPECT_TRUE(take([&] { early = dial(Endpoint::parse("192.0.2.50:80")); }).is_whole);
+  EXPECT_THAT(take().peers, Contains(Address::parse("192.0.2.60")));
 }
 
 }  // namespace
