@@ -173,6 +173,13 @@ bool settle(int socket, const SlotEnd& end, Scope scope) {
                                  dead_peers_end(socket, end) != 0;
   wire::Owed owed(end.shared(), end.peer(), end.incoming());
   owed.has_bytes |= was_killed_in_run || has_lost_recalled_bytes(socket, end.incoming());
+  if (tcp_info info{}; owed.has_bytes && owed.has_peers_run) {
+    socklen_t size = sizeof info;
+    const bool is_counted = getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0;
+    if (const auto behind = wire::marks_behind(end.incoming(), info.tcpi_bytes_received);
+        is_counted && behind)
+      change_mark(socket, F_OFD_SETLK, F_UNLCK, *behind);
+  }
   const bool is_last = was_killed_in_run || scope == Scope::kChannel;
   if (const auto spent = wire::spent_marks(owed, is_last ? wire::Look::kLast : wire::Look::kAgain))
     change_mark(socket, F_OFD_SETLK, F_UNLCK, *spent);

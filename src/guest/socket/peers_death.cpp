@@ -6,6 +6,7 @@
 #include "guest/socket/claims.hpp"
 #include "guest/socket/resetting.hpp"
 #include "guest/socket/run.hpp"
+#include "guest/socket/slot_marks.hpp"
 #include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 
@@ -187,10 +188,9 @@ bool is_fin_in_doubt(const Socket& socket) {
 }
 
 bool may_lack_ring_bytes(const Socket& socket) {
-  const bool may_be_in_ring =
-      socket.slot.load() != nullptr
-          ? has_unread_in_ring(socket) || recalled_bytes_missing(socket) != 0
-          : socket.holders.may_be_shared() && find_mark(socket.descriptor, wire::kRingBytesMark);
+  const bool may_be_in_ring = socket.slot.load() != nullptr
+                                  ? has_unread_in_ring(socket) || recalled_bytes_missing(socket) != 0
+                                  : socket.holders.may_be_shared() && is_next_byte_marked(socket.descriptor);
   return may_be_in_ring && tcp_state(socket.descriptor) == TcpState::kClosed &&
          !fin_hides_errors(socket.descriptor) && queued_bytes(socket.descriptor, FIONREAD) == 0;
 }

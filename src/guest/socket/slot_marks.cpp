@@ -1,6 +1,7 @@
 #include "guest/socket/slot_marks.hpp"
 
 #include "guest/socket/recalled.hpp"
+#include "guest/socket/tcp_state.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
@@ -13,7 +14,21 @@ wire::Owed owed_by(const Socket& socket) {
 }
 
 void remove_spent_marks(const Socket& socket, wire::Look look) {
-  if (const auto spent = spent_marks(owed_by(socket), look)) remove_lasting_marks(socket.descriptor, *spent);
+  const wire::Owed owed = owed_by(socket);
+  if (tcp_info info{}; owed.has_bytes && owed.has_peers_run && socket.holders.may_be_shared() &&
+                       get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info)) {
+    if (const auto behind = wire::marks_behind(socket.incoming(*socket.slot.load()), info.tcpi_bytes_received,
+                                               socket.flow.rerouting.taken_origin))
+      remove_lasting_marks(socket.descriptor, *behind);
+  }
+  if (const auto spent = spent_marks(owed, look)) remove_lasting_marks(socket.descriptor, *spent);
+}
+
+bool is_next_byte_marked(int descriptor) {
+  tcp_info info{};
+  return find_mark(descriptor, wire::kRingBytesMark) &&
+         (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) ||
+          find_mark(descriptor, wire::mark_of_next_byte(info.tcpi_bytes_received)));
 }
 
 void mark_owed_bytes(const Socket& socket) {

@@ -15,5 +15,7 @@ void mark_owed_bytes(const Socket& socket);
 // With process_lock, before a fork. Does so if they have gone: for a checkpoint's sake, or with a recall that
 // has since failed.
 void mark_for_relatives(const Socket& socket);
+// For a holder with no slot. Whether the next byte that the kernel would receive may be in another's ring.
+bool is_next_byte_marked(int descriptor);
 
 }  // namespace nearwire::guest

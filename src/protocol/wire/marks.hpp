@@ -50,8 +50,9 @@ inline constexpr MarkField kRingsMark{mark_field(9).start, 2};
 inline constexpr MarkField kWritingRingMark{kRingsMark.start, 1};
 inline constexpr MarkField kReadingRingMark{kRingsMark.start + 1, 1};
 // Lasting, and set with those: a holder's ring may have bytes that the kernel lacks. Only a guest that has
-// seen otherwise removes it, so it outlasts their writer, the agent and that holder.
-inline constexpr MarkField kRingBytesMark{kRingsMark.start + kRingsMark.length, 1};
+// seen otherwise removes it, so it outlasts their writer, the agent and that holder. It has a byte for each
+// that the kernel may receive, and is cut off behind the ring's last once that is known.
+inline constexpr MarkField kRingBytesMark{kRingsMark.start + kRingsMark.length, kMarkValues};
 inline constexpr MarkField kSlotMarks{kRingsMark.start, kRingsMark.length + kRingBytesMark.length};
 // Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.
 // That program removes the one whose number is twice its process id.

@@ -2,6 +2,7 @@
 // only what this file allows. tests/model/holders.pml is a model of that.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/channel/end.hpp"
@@ -34,6 +35,22 @@ inline std::optional<MarkField> spent_marks(const Owed& owed, Look look) {
   const MarkField last = is_peer_awaited ? kWritingRingMark : owed.has_bytes ? kRingsMark : kSlotMarks;
   const int64_t length = last.start + last.length - first;
   return length > 0 ? std::optional(MarkField{first, length}) : std::nullopt;
+}
+
+// The part of the kRingBytesMark for the kernel's next byte, when it has `received` so many. That count only
+// ever begins again from a lower one, so a mistake keeps the mark.
+inline MarkField mark_of_next_byte(uint64_t received) {
+  return {kRingBytesMark.start + static_cast<int64_t>(std::min<uint64_t>(received, kMarkValues - 1)), 1};
+}
+
+// The part for what follows a sealed ring's unread bytes. `origin` is the kernel's count less the ring's.
+inline std::optional<MarkField> marks_behind(const channel::Ring& incoming, uint64_t received,
+                                             uint32_t origin = 0) {
+  const uint32_t unread = channel::unread_in(incoming);
+  const uint32_t arrived = static_cast<uint32_t>(received) - origin - incoming.tcp_taken.load();
+  const uint64_t end = received + unread - (channel::is_frozen(incoming) && arrived <= unread ? arrived : 0);
+  if (unread == 0 || end >= kMarkValues) return std::nullopt;
+  return MarkField{kRingBytesMark.start + static_cast<int64_t>(end), kMarkValues - static_cast<int64_t>(end)};
 }
 
 }  // namespace nearwire::wire

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A process closes a socket with ring bytes unread, and its child goes on. If a reset later fails the child's write, its next read fails too, where TCP gives 0.
-# Harm: results
-# Rank: 60
-# Why: The child cannot tell whether all of its parent's ring has reached the kernel, and a false end of file would be worse.
+# Status: fixed
 """A client forks with an answer unread, and closes while the agent is frozen. Its child stays on TCP, and reads the answer. The server then
 resets the connection, and the child writes and reads.
 

@@ -100,6 +100,12 @@ std::vector<std::vector<Step>> rare_sequences() {
   };
   const uint8_t edge = way(kWatchModes, "edge");
   const Step kill{kSucceed, 0, way(kSuccessions, "kill")};
+  const auto heir_after_reset = [&](std::string_view succession) -> std::vector<Step> {
+    return {{kSend, 1, 0, 12},    {kSucceed, 0, way(kSuccessions, succession)},
+            {kRecv, 0, 0, 12},    {kShutdown, 0, SHUT_RDWR},
+            {kLowWater, 0, 0, 2}, {kSend, 1, 0, 4},
+            {kError, 0},          {kFork, 0, way(kReaderWays, "exec-outside"), 1}};
+  };
   return {
       // A child takes the bytes that raised an edge, while the parent's own are unread.
       {{kWatch, 1, edge},
@@ -145,6 +151,9 @@ std::vector<std::vector<Step>> rare_sequences() {
       {kill, {kDie, 1}},
       // A reader that may have an heir dies on unread bytes, and its kernel sends a FIN.
       {{kStandBy, 1}, {kSend, 0, 0, 14}, {kSend, 1, 0, 375'597}, {kDie, 1}},
+      // An heir has had all of its parent's ring, and hands the socket on after a reset.
+      heir_after_reset("exit"),
+      heir_after_reset("kill"),
   };
 }
 
