@@ -28,7 +28,7 @@ def kill_in_leaving(parent, instructions):
         with open(f"/proc/{parent.p.pid}/mem", "rb") as memory:
             kind, start, length = struct.unpack("hxxxxxxqq", os.pread(memory.fileno(), 24, lock))
         # The mark of unread bytes goes with it, if the agent has finished its recall by then.
-        return (kind, start) == (fcntl.F_UNLCK, RINGS_MARK) and length in (2, 3)
+        return (kind, start) == (fcntl.F_UNLCK, RINGS_MARK) and length in (2, 2 + (1 << 40))
 
     child = tracing.stop_vfork_child(parent.p.pid, lambda: parent.tell(SPAWN), clears_rings_mark)
     tracing.run_to_call(child, clears_rings_mark)
