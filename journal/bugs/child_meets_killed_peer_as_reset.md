@@ -12,6 +12,8 @@ Release 0.5.0 does not have this bug.
 the mark of ring bytes already rouses it, [for a refill](killed_writers_bytes_miss_next_holder.md). The mark alone cured only a program that is started after the kill,
 because the agent took the mark of ring bytes off an empty ring at the death. It now leaves that one if the peer was killed in a run.
 
+**It came back** when the agent began to end the survivor's run before the dead peer's reset had come. That visit saw no reset, and took the mark off. The script then failed 30 times of 80 on overloaded cores, and never in CI. The mark now stays while the reset may yet come.
+
 **Rejected.** To reset on close only while bytes are unread would cost two calls a message. A BPF program runs before a socket's release, but may not set `SO_LINGER`.
 
 **What stays.** The proof is in the slot, so [a holder outside Nearwire](outsider_meets_killed_peer_as_reset.md) still sees the reset. So does one whose relative with the ring has died too.

@@ -148,8 +148,15 @@ bool end_run(int socket, const SlotEnd& writer) {
   return is_done;
 }
 
-// False if it is to be tried again.
-bool settle(int socket, const SlotEnd& end, Scope scope) {
+// Whether the peer has died in a run with its ring empty, and its reset has come or may yet.
+bool was_peer_killed_in_run(int socket, const SlotEnd& end, bool is_early) {
+  return end.peer().run() != Run::kNone && !channel::has_unread(end.incoming()) && end.has_peer_died() &&
+         end.peer().has_ended.load() == 0 &&
+         (is_early || !end.peer().may_have_heir() || events_of(socket) != 0);
+}
+
+// False if it is to be tried again. `is_early` says that it will be, once a dead peer's socket has closed.
+bool settle(int socket, const SlotEnd& end, Scope scope, bool is_early = false) {
   bool has_locked_run = false;
   if (end.shared().run() != Run::kNone) {
     // A dead reader's kernel knows nothing of the ring, and sends a FIN. Bytes that cross it turn the
@@ -169,8 +176,7 @@ bool settle(int socket, const SlotEnd& end, Scope scope) {
     return true;
   }
   // Another holder must then ask the guest, which alone can tell whether a reset stands for a FIN.
-  const bool was_killed_in_run = end.peer().run() != Run::kNone && !channel::has_unread(end.incoming()) &&
-                                 dead_peers_end(socket, end) != 0;
+  const bool was_killed_in_run = was_peer_killed_in_run(socket, end, is_early);
   wire::Owed owed(end.shared(), end.peer(), end.incoming());
   owed.has_bytes |= was_killed_in_run || has_lost_recalled_bytes(socket, end.incoming());
   if (tcp_info info{}; owed.has_bytes && owed.has_peers_run) {
@@ -277,7 +283,7 @@ std::vector<SlotEnd> recall_ends(const Process& process, const std::vector<SlotE
       is_early = Clock::now() < closed_by && awaits_dead_peer(socket, end);
       // The peer's heir may go on meanwhile, and would take this process's own death for a reset.
       if (is_early && end.shared().run() == Run::kRunning && !owes_bytes(end))
-        settle(socket, end, Scope::kSlot);
+        settle(socket, end, Scope::kSlot, true);
       if (is_early) return;
       is_settled = settle(socket, end, scope);
       if (scope == Scope::kChannel)
