@@ -1,6 +1,6 @@
 find_package(GTest REQUIRED)
 
-add_executable(planner_test bystander_test.cpp planner_test.cpp stop_test.cpp)
+add_executable(planner_test bystander_test.cpp computing_test.cpp planner_test.cpp stop_test.cpp)
 target_link_libraries(planner_test PRIVATE nearwire_placement GTest::gtest_main)
 add_test(NAME placement.planner COMMAND planner_test)
 

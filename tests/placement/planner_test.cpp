@@ -57,17 +57,19 @@ struct Machine {
   Planner planner;
 };
 
-TEST(Planner, ALightLoadSharesOneCore) {
-  Machine machine(8);
-  machine.set_load(0.2);
-  machine.plan();
-  EXPECT_EQ(machine.homes().size(), 1);
-  for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), 1);
+TEST(Planner, ALightLoadSharesOneCoreUnlessItHasManyProcesses) {
+  for (const auto& [processes, cores] : {std::pair{4, 1}, {40, 2}}) {
+    Machine machine(8);
+    machine.set_load(0.2, processes);
+    machine.plan();
+    EXPECT_EQ(machine.homes().size(), cores);
+    for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), 1);
+  }
 }
 
 TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.9, 7, 7}, {7.5, 8, 1}, {1.3, 3, 1}}) {
+  for (const auto& [load, cores, each] : {std::tuple{3.9, 7, 7}, {7.5, 8, 1}, {1.7, 6, 1}}) {
     machine.set_load(load, 40, 65e-6);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
@@ -77,7 +79,7 @@ TEST(Planner, ProcessesShareOneHomeWhereSingleCoresWouldBeTooFew) {
 
 TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
   Machine machine(8);
-  for (const auto& [load, cores, each] : {std::tuple{3.7, 7, 7}, {7.5, 8, 1}, {1.4, 3, 3}}) {
+  for (const auto& [load, cores, each] : {std::tuple{3.7, 7, 7}, {7.5, 8, 1}, {1.4, 7, 7}}) {
     machine.set_load(load, 440, 45e-6);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
@@ -85,17 +87,28 @@ TEST(Planner, ACrowdSharesItsWholeHearthUntilTheHostIsFull) {
   }
 }
 
-// A deploy's bursts would otherwise queue there, beside idle cores.
-TEST(Planner, ACrowdLeavesItsHomeHalfIdleIfTheHostHasTheCores) {
-  for (const uint32_t cores : {8, 32}) {
-    Machine machine(cores);
-    for (const double load : {1.2, 1.8, 2.7, 3.4, 2.2}) {
-      machine.set_load(load, 440, 50e-6);
-      machine.plan(kUntilSettled);
-      const auto width = static_cast<double>(machine.homes().size());
-      EXPECT_LT(load / width, 0.5) << load << " on " << cores << " cores";
-      EXPECT_GT(load / width, 0.35) << load << " on " << cores << " cores";
+// Bursts would otherwise queue there, beside idle cores.
+TEST(Planner, HomesAreHalfIdleOrLeaveOutOneCoreAtMost) {
+  for (const uint32_t cores : {4, 8, 32}) {
+    for (const int processes : {14, 40, 440}) {
+      Machine machine(cores);
+      for (const double load : {0.4, 1.2, 1.8, 2.7, 3.4, 2.2}) {
+        machine.set_load(load, processes, 20e-6);
+        machine.plan(kUntilSettled);
+        const size_t width = machine.homes().size();
+        EXPECT_TRUE(width == 0 || width >= cores - 1 || load < 0.5 * width) << load << " on " << cores;
+      }
     }
+  }
+}
+
+TEST(Planner, AMeshTakesTheLastCoreOfASmallHostAndLongTurnsGetNoHome) {
+  for (const auto& [turn, cores] : {std::pair{60e-6, 4}, {500e-6, 0}}) {
+    Machine machine(4);
+    machine.set_load(2.1, 40, turn);
+    machine.plan(kUntilSettled);
+    EXPECT_EQ(machine.homes().size(), cores);
+    EXPECT_FALSE(machine.planner.is_overfull());
   }
 }
 
@@ -112,21 +125,21 @@ TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
         const double busy = load / 1.1 / machine.homes().size();
         if (busy < 0.25) continue;  // nobody moves to a new core for so small a gap
         const double wait = turn / 1.1 * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
-        EXPECT_LT(machine.homes().size(), cores);
-        EXPECT_TRUE(busy < 1 && wait < 55.1e-6)
+        EXPECT_TRUE(machine.homes().size() < cores || machine.planner.is_shared());
+        EXPECT_TRUE(busy < 1 && wait < 25.1e-6)
             << cores << " cores, " << load << ", " << turn << ": " << wait;
       }
     }
   }
 }
 
-TEST(Planner, ALightMeshSharesThreeCoresAndAFewProcessesDoNot) {
-  for (const auto& [processes, cores, each] : {std::tuple{40, 3, 3}, {4, 2, 1}}) {
-    Machine machine(8);
-    machine.set_load(0.6, processes);
-    machine.plan(10);
+TEST(Planner, ALightMeshSharesItsCoresUntilItsTurnsAreShort) {
+  Machine machine(8);
+  for (const auto& [load, turn, cores, each] : {std::tuple{0.8, 55e-6, 7, 7}, {0.4, 27e-6, 2, 1}}) {
+    machine.set_load(load, 40, turn);
+    machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
-    for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), each);
+    for (const Dweller& dweller : machine.dwellers) ASSERT_EQ(dweller.home.size(), each);
   }
 }
 
@@ -134,10 +147,10 @@ TEST(Planner, GrowsAtOnceAndEvenly) {
   Machine machine(8);
   machine.set_load(0.2);
   machine.plan();
-  machine.set_load(2.7);
+  machine.set_load(2.1);
   machine.plan();
   ASSERT_EQ(machine.homes().size(), 5);
-  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.7 / 5, 0.2);
+  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.1 / 5, 0.2);
 }
 
 TEST(Planner, ALoadThatWaversAboutALimitChangesTheHearthOnce) {
@@ -146,7 +159,7 @@ TEST(Planner, ALoadThatWaversAboutALimitChangesTheHearthOnce) {
   int changes = 0;
   for (int plan = 0; plan < 200; ++plan) {
     const double saving = std::pow((cores > 0 ? cores : 8) / 2.0, 0.25);
-    machine.set_load(saving * (plan % 4 == 3 ? 1.4 : 1.27), 40, saving * 30e-6);
+    machine.set_load(saving * (plan % 4 == 3 ? 0.94 : 0.85), 40, saving * 30e-6);
     machine.plan();
     changes += std::exchange(cores, machine.homes().size()) != machine.homes().size() && plan > 0 ? 1 : 0;
   }
@@ -155,28 +168,28 @@ TEST(Planner, ALoadThatWaversAboutALimitChangesTheHearthOnce) {
 
 TEST(Planner, ShrinksWhenTheCheaperWorkWouldFit) {
   Machine machine(8);
-  machine.set_load(1.8);
+  machine.set_load(1.25);
   machine.plan(kUntilSettled);
   ASSERT_EQ(machine.homes().size(), 3);
-  machine.set_load(1.4);
+  machine.set_load(0.95);
   machine.plan(kUntilSettled);
   EXPECT_EQ(machine.homes().size(), 2);
 }
 
 TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
   Machine machine(8);
-  machine.set_load(2.7);
+  machine.set_load(1.9);
   machine.plan(2);
   machine.set_load(0.2);
   machine.plan();
   EXPECT_EQ(machine.homes().size(), 4);
   machine.plan(kUntilSettled);
-  EXPECT_EQ(machine.homes().size(), 1);
+  EXPECT_EQ(machine.homes().size(), 2);
 }
 
 TEST(Planner, ALoadThatPausesFindsItsCoresAgain) {
   Machine machine(8);
-  for (const double load : {2.7, 2.7, 1.35, 0.68, 0.34, 0.17, 0.08}) {
+  for (const double load : {1.9, 1.9, 0.94, 0.47, 0.24, 0.12, 0.06}) {
     machine.set_load(load);
     machine.plan();
     EXPECT_EQ(machine.homes().size(), 4);
@@ -217,9 +230,9 @@ TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
 }
 
 TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
-  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {70e-6, 5}, {100e-6, 6}}) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {50e-6, 4}, {90e-6, 7}}) {
     Machine machine(8);
-    machine.set_load(2.1, 40, turn);
+    machine.set_load(1.3, 40, turn);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
   }
@@ -228,7 +241,7 @@ TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
 TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
   for (const double turn_rate : {0.0, 4e10}) {
     Machine machine(8);
-    machine.set_load(1.7);
+    machine.set_load(1.15);
     machine.dwellers.push_back({0.02, {}, turn_rate});
     machine.plan(10);
     EXPECT_EQ(machine.homes().size(), 3);
@@ -238,7 +251,7 @@ TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
 TEST(Planner, AMeshThatFillsTheMachineGetsEveryCoreUntilItsLoadFalls) {
   for (const uint32_t all : {4, 8, 32}) {
     Machine machine(all);
-    for (const auto& [load, cores] : {std::pair{0.75 * all, all}, {0.9 * all, all}, {1.2, 2}}) {
+    for (const auto& [load, cores] : {std::pair{0.75 * all, all}, {0.9 * all, all}, {0.8, 2}}) {
       machine.set_load(load, static_cast<int>(5 * all));
       machine.plan(kUntilSettled);
       ASSERT_EQ(machine.homes().size(), cores);
@@ -316,7 +329,7 @@ TEST(Planner, AProcessThatNeedsSeveralCoresGetsThem) {
 
 TEST(Planner, MakesWayForWorkThatIsPinnedToAHome) {
   Machine machine(8);
-  machine.set_load(0.2);
+  machine.set_load(0.2, 4);
   machine.plan();
   const uint32_t first = machine.homes().begin()->first;
   machine.other_work[first] = 1;

@@ -5,6 +5,7 @@ Between two turns it evaluates each line of its input, and prints the result. Th
 each turn until that is not False.
 """
 
+import json
 import os
 import select
 import socket
@@ -13,9 +14,16 @@ import sys
 import threading
 import time
 
+sys.dont_write_bytecode = True
+from policies import choose_slice, policy_of  # noqa: E402, F401
+
 
 def own_view():
     return sorted(os.sched_getaffinity(0)), os.sched_getscheduler(0)
+
+
+def own_policy():
+    return json.dumps(policy_of(0))
 
 
 def childs_view():

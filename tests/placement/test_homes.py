@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from harness import BUILD, PYTHON, skip_for_want_of, wait_until
+from policies import policy_of
 
 SERVICE = Path(__file__).with_name("service.py")
 PORT = 7000
@@ -324,6 +325,37 @@ def test_a_program_that_the_agent_released_follows_a_growing_cpuset(lab, cpuset)
 def test_a_long_computation_is_released_without_making_a_call(server):
     print("compute_for_ever()", file=server.stdin, flush=True)
     await_release(server)
+
+
+def test_a_thread_steps_out_as_its_first_late_turn_begins(server):
+    stop_traffic_at_home(server)
+    server.send_signal(signal.SIGSTOP)
+    wait_until(lambda: state_of(server) == "T", "the stop")
+    server.client.send_signal(signal.SIGCONT)
+    ask(server.client, "peer.send(b'y')")
+    print("only_core()", file=server.stdin, flush=True)
+    time.sleep(0.1)
+    server.send_signal(signal.SIGCONT)
+    assert server.stdout.readline().strip() == "False"
+
+
+def test_a_home_keeps_a_threads_niceness_and_gives_back_its_slice(server):
+    ask(server, "os.nice(3)")
+    before = ask(server, "own_policy()")
+    await_home(server)
+    assert os.getpriority(os.PRIO_PROCESS, server.pid) == os.nice(0) + 3
+    assert ask(server, "own_policy()") == before
+    assert json.loads(before)["slice"] == policy_of(0)["slice"]
+    await_home(server)
+    print("compute_for_ever()", file=server.stdin, flush=True)
+    await_release(server)
+    assert policy_of(server.pid) == json.loads(before)
+
+
+def test_a_slice_that_the_program_has_chosen_stands(server):
+    ask(server, "choose_slice(5_000_000)")
+    chosen = json.loads(ask(server, "own_policy()"))  # an older kernel ignores the choice
+    holds_for(1, lambda: policy_of(server.pid)["slice"] == chosen["slice"])
 
 
 def test_that_release_spares_a_thread_that_the_program_pinned_to_the_same_core(server):

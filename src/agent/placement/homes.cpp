@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,13 +19,13 @@ using wire::Cores;
 constexpr auto kPlanInterval = std::chrono::milliseconds(100);
 // A process that has not waited for rings during this many plans loses its home.
 constexpr uint32_t kMostUnseenPlans = 10;
-// So does one that uses this much of a core and misses a whole plan. It is in a long computation, where it
-// cannot notice that it shares its core.
-constexpr double kComputing = 0.2;
-// A threaded process judges its home only as it uses rings. One that has used this many milliseconds of CPU
-// time without doing so may have many threads that compute on one core. It is looked at this often.
-constexpr int kMostUnjudged = 10;
-constexpr auto kGlanceInterval = std::chrono::milliseconds(10);
+constexpr std::chrono::nanoseconds kReviewInterval{wire::Home::kReviewInterval};
+// A process that has missed a review, and then uses this many seconds of
+// CPU time, is in a long computation, where it cannot notice that it shares its core. The limit
+// is so low because any number of them may share that core.
+constexpr double kComputing = 1e-3;
+// That is checked at each plan, and this often where few cores are at stake.
+constexpr auto kGlanceInterval = kReviewInterval / 2;
 // Processes that use less than this share of their cores hardly miss their homes during a restart. See
 // journal/placement-trials.md.
 constexpr double kNeedsHomes = 0.2;
@@ -47,11 +48,14 @@ void release_threads(pid_t process, const Cores& taken, const Cores& seats, cons
     Cores present;
     sched_getaffinity(thread, sizeof present, reinterpret_cast<cpu_set_t*>(&present));
     const bool is_seat = CPU_COUNT(reinterpret_cast<cpu_set_t*>(&present)) == 1 && present.lies_within(seats);
+    if (present != taken && !is_seat) continue;
+    wire::Policy policy;
+    syscall(SYS_sched_getattr, thread, &policy, sizeof policy, 0);
     // The program may have pinned another of its threads to the same core.
-    if ((present != taken && !is_seat) || sched_getscheduler(thread) != SCHED_BATCH) continue;
+    if (policy.kind != SCHED_BATCH) continue;
     sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
-    const sched_param no_priority{};
-    sched_setscheduler(thread, SCHED_OTHER, &no_priority);
+    policy.leave_home();
+    syscall(SYS_sched_setattr, thread, &policy, 0);
   }
 }
 
@@ -69,7 +73,7 @@ std::vector<uint32_t> in_order_of_preference(const Cores& allowed) {
 
 void Homes::add(wire::Home& shared, pid_t process, Aside aside) {
   if (households_.empty() && is_enabled_) begin_planning();
-  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0, 0, 0};
+  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}};
   // An earlier agent may have left it a home.
   if (is_enabled_ && !shared.cores.empty()) return keep_home(household);
   shared.plan.store(0);
@@ -100,6 +104,7 @@ void Homes::remove(wire::Home& shared) {
   if (found == households_.end()) return;
   shared.plan.store(0);
   evict(found->second);
+  std::erase(watched_, &found->second);
   households_.erase(found);
   if (!households_.empty()) return;
   timer_.cancel();
@@ -148,30 +153,37 @@ std::vector<uint32_t> Homes::cores_in_use() const {
 }
 
 void Homes::await_plan() {
-  timer_.expires_at(watches_threads_ ? Clock::now() + kGlanceInterval : planned_at_ + kPlanInterval);
+  timer_.expires_at(watched_.empty() ? planned_at_ + kPlanInterval : Clock::now() + kGlanceInterval);
   timer_.async_wait([this](const std::error_code& cancelled) {
     if (cancelled || households_.empty()) return;
-    Clock::now() < planned_at_ + kPlanInterval ? release_busy_threads() : plan();
+    const Clock::time_point now = Clock::now();
+    for (Household* household : watched_) release_if_computing(*household, now);
+    if (now >= planned_at_ + kPlanInterval) plan();
     await_plan();
   });
 }
 
-void Homes::release_busy_threads() {
-  for (auto& [shared, household] : households_) {
-    if (!household.dweller.is_threaded || household.dweller.home.empty()) continue;
-    const uint16_t judged = shared->judged_ms.load();
-    if (std::exchange(household.judged_ms, judged) != judged || shared->is_overfull.load() != 0) continue;
-    const auto used = static_cast<int64_t>(1000 * cpu_seconds_of(household.process));
-    if (static_cast<int16_t>(used - judged) >= kMostUnjudged * std::ssize(household.dweller.home))
-      evict(household);
+// It goes home again at its first review after the next plan.
+void Homes::release_if_computing(Household& household, Clock::time_point now) {
+  const wire::Home& shared = *household.shared;
+  if (const uint16_t reviews = shared.reviews.load(); std::exchange(household.reviews, reviews) != reviews) {
+    household.reviewed_at = now;
+    household.cpu_seconds_when_silent = 0;
   }
+  if (now - household.reviewed_at < kReviewInterval || (shared.taken.empty() && shared.seats.empty())) return;
+  const double used = cpu_seconds_of(household.process);
+  if (household.cpu_seconds_when_silent == 0) household.cpu_seconds_when_silent = used;
+  if (used - household.cpu_seconds_when_silent >= kComputing && shared.is_overfull.load() == 0)
+    release(household);
 }
 
 void Homes::plan() {
   const Clock::time_point now = Clock::now();
   const std::chrono::duration<double> elapsed = now - std::exchange(planned_at_, now);
   std::map<decltype(Cores::words), std::vector<Household*>> groups;
+  watched_.clear();
   for (auto& [shared, household] : households_) {
+    if (!shared->seats.empty()) watched_.push_back(&household);
     if (!measure(household, elapsed.count())) continue;
     const Cores allowed = shared->allowed;
     if (!allowed.empty()) groups[allowed.words].push_back(&household);
@@ -179,7 +191,6 @@ void Homes::plan() {
   std::erase_if(planners_, [&](const auto& entry) { return !groups.contains(entry.first); });
 
   const auto idle = groups.empty() ? std::vector<double>() : bystander_.as_if_idle(idle_.measure());
-  watches_threads_ = false;
   for (const auto& [allowed, members] : groups) {
     std::vector<Dweller> dwellers;
     for (Household* member : members) dwellers.push_back(std::move(member->dweller));
@@ -192,7 +203,7 @@ void Homes::plan() {
       for (const uint32_t core : dwellers[index].home) home.add(core);
       if (members[index]->shared->cores != home) members[index]->shared->cores = home;
       members[index]->shared->is_overfull.store_release(planner.is_overfull() ? 1 : 0);
-      watches_threads_ |= dwellers[index].is_threaded && !home.empty();
+      if (!home.empty() && !planner.is_overfull() && !planner.is_shared()) watched_.push_back(members[index]);
       members[index]->dweller = std::move(dwellers[index]);
     }
   }
@@ -210,11 +221,12 @@ bool Homes::measure(Household& household, double seconds) const {
   const uint32_t unseen = plan_ - household.shared->plan_seen.load();
   const double used = unseen <= kMostUnseenPlans ? cpu_seconds_of(household.process) : 0;
   const double before = std::exchange(household.cpu_seconds, used);
-  const double load = std::max(used - before, 0.0) / seconds;  // its id may have passed to another process
+  const double work = std::max(used - before, 0.0);  // its id may have passed to another process
+  const double load = work / seconds;
   const uint32_t turns = household.shared->turns.load();
   const double turn_rate = (turns - std::exchange(household.turns, turns)) / seconds;
   if (before == 0) return false;
-  if (used == 0 || (unseen > 0 && load > kComputing)) {
+  if (used == 0 || (unseen > 0 && work >= kComputing)) {
     evict(household);
     return false;
   }
@@ -232,6 +244,10 @@ bool Homes::measure(Household& household, double seconds) const {
 void Homes::evict(Household& household) {
   household.dweller = {};
   household.shared->cores = {};
+  release(household);
+}
+
+void Homes::release(Household& household) {
   const Cores taken = std::exchange(household.shared->taken, {});
   const Cores seats = std::exchange(household.shared->seats, {});
   if (taken.empty() && seats.empty()) return;

@@ -43,9 +43,11 @@ class Homes {
     pid_t process = 0;
     Aside aside;
     Dweller dweller;
-    double cpu_seconds = 0;  // at the last plan, or 0 if it was not measured then
-    uint32_t turns = 0;      // the guest's count at the last plan
-    uint16_t judged_ms = 0;  // the guest's, at the last glance
+    double cpu_seconds = 0;              // at the last plan, or 0 if it was not measured then
+    uint32_t turns = 0;                  // the guest's count at the last plan
+    uint16_t reviews = 0;                // the guest's count when the agent last looked
+    Clock::time_point reviewed_at{};     // when the agent saw that change
+    double cpu_seconds_when_silent = 0;  // or 0 if it was not measured since
   };
 
   void begin_planning();
@@ -53,19 +55,20 @@ class Homes {
   [[nodiscard]] double share_of_cores_used() const;
   void suspend_all();
   void await_plan();
-  void release_busy_threads();
   void plan();
   void publish_plan();
   [[nodiscard]] bool measure(Household& household, double seconds) const;
+  static void release_if_computing(Household& household, Clock::time_point now);
   static void evict(Household& household);
+  static void release(Household& household);
 
   asio::steady_timer timer_;
   std::map<wire::Home*, Household> households_;
   std::map<decltype(wire::Cores::words), Planner> planners_;  // by the cores that their processes may use
+  std::vector<Household*> watched_;  // those with seats or with cores of their own, as of the last plan
   IdleMeter idle_;
   Bystander bystander_;
   bool is_enabled_ = false;
-  bool watches_threads_ = false;  // some threaded process has a home
   uint32_t plan_ = 1;
   Clock::time_point planned_at_;
 };

@@ -9,8 +9,8 @@
 namespace nearwire::agent {
 namespace {
 
-// The rule's mean wait, in seconds. It is about what waking an idle core and sending by TCP would have taken.
-constexpr double kMeanWait = 55e-6;
+// The rule's mean wait, in seconds. It is about what waking an idle core would have taken.
+constexpr double kMeanWait = 25e-6;
 // The CPU time that a home saves a turn.
 constexpr double kWakeUp = 30e-6;
 // Guests count their own turns, so none is believed to be shorter or longer than these.
@@ -23,10 +23,11 @@ constexpr double kCostOfSpreading = 0.25;
 constexpr double kFading = 0.1;
 // A hearth stands until the load is beyond it by this factor, since a move empties caches.
 constexpr double kLeeway = 1.1;
-// A core runs a request's parallel calls one after another. So it is the whole hearth only up to this load,
-// and a mesh then shares three, until each has as much.
-constexpr double kLightLoad = 0.25;
-constexpr size_t kCoresAtLightLoad = 3;
+// With more processes than this, a request makes parallel calls, which single cores run one after another.
+// TCP's do not queue on a light host. So there they need two cores, and turns that rings have made this
+// short.
+constexpr size_t kMostOnOneCore = 8;
+constexpr double kShortTurn = 40e-6;
 // A crowd has this many processes for each core. Single cores would double its tail, even within the rule.
 constexpr size_t kFewestInCrowd = 12;
 // No core is planned to be fuller than this, unless the host is full.
@@ -183,9 +184,9 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
     return settle(moved, hearth_of(shape.cores, idle), shape.loops_share) <= kFull;
   };
   const auto fits = [&](Shape shape) {
-    return keeps_the_tail(load_in(shape) / static_cast<double>(shape.cores), change(shape) * demand.turn,
-                          shape.is_shared ? shape.cores : 1) &&
-           (shape.is_shared || has_room(shape));
+    const double busy = load_in(shape) / static_cast<double>(shape.cores);
+    return keeps_the_tail(busy, change(shape) * demand.turn, shape.is_shared ? shape.cores : 1) &&
+           (shape.is_shared || (busy <= kFull / 2 && has_room(shape)));
   };
 
   const Shape all{most + 1, false, !is_threaded_};
@@ -198,17 +199,17 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   }
   // A loop that fills a core never has to be woken. So one or two of those leave nothing to save.
   if (demand.largest > kFull && 2 * demand.largest > kFull * demand.load) return {};
-  if (const Shape one{1}; load_in(one) <= kLightLoad && fits(one)) return one;
-  const Shape light{std::min(kCoresAtLightLoad, most), true};
-  if (is_mesh && load_in(light) <= kLightLoad * static_cast<double>(light.cores) && fits(light)) return light;
-  const bool is_crowd = dwellers.size() >= kFewestInCrowd * cores_.size();
-  for (Shape singles{2}; !is_crowd && singles.cores <= most; ++singles.cores) {
+  const bool are_few = dwellers.size() <= kMostOnOneCore;
+  const bool may_queue = dwellers.size() < kFewestInCrowd * cores_.size() &&
+                         (are_few || demand.turn <= kShortTurn * std::max(demand.load, 1.0));
+  for (Shape singles{are_few ? 1U : 2U}; may_queue && singles.cores <= most; ++singles.cores) {
     if (fits(singles)) return singles;
   }
   if (is_mesh && is_full && demand.turn <= kLongestTurnOnFullHost) return all;
-  for (Shape shared{2, true}; shared.cores <= most; ++shared.cores) {
-    const bool is_roomy = load_in(shared) <= kFull / 2 * static_cast<double>(shared.cores);
-    if ((is_roomy || shared.cores == most) && fits(shared)) return shared;
+  // A tenth of the CPU time is not worth a core.
+  if (kWakeUp < demand.turn / 10) return {};
+  for (Shape shared{most, true}; shared.cores <= most + (is_mesh ? 1 : 0); ++shared.cores) {
+    if (fits(shared)) return shared;
   }
   return {};
 }

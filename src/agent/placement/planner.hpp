@@ -1,18 +1,18 @@
 // Chooses the home cores of a host's processes. It makes no system call, so tests can drive it.
 //
 // A host that is well below saturation spreads its services over every core, and then spends much of its CPU
-// time waking idle cores. So the planner gathers processes on a few cores, the hearth. One rule sizes it:
+// time waking idle cores. So the planner gathers processes on fewer cores, the hearth. One rule shapes it:
 //
-//     A turn may wait 55 us for its core, on average.
+//     A turn may wait 25 us for its core, on average.
 //
 // With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is
 // about T * b^k / (1 - b). The hearth is the first of these that keeps to the rule:
 //
-// 1. At a light load: one core, or three that a mesh shares.
-// 2. The fewest cores of which each process has its own. It gets several only if it needs them. A crowd of
-//    processes skips this step.
-// 3. Cores that all share, and that are idle half of the time if the host has so many. Sharing costs more,
-//    since processes move between caches. Further cores then cost little, and a burst needs them.
+// 1. The fewest cores of which each process has its own, if they stay half idle. It gets several only if it
+//    needs them. A crowd of processes skips this step, since its bursts are over before any has seen them.
+//    So does a light mesh until its turns are short.
+// 2. Every core that may be a home, shared by all. The kernel then finds an idle one as it does for TCP, and
+//    what is left of the gain comes from the policy.
 //
 // One free core stays out, for the host's other work. If nothing fits, nobody has a home. The rule has two
 // exceptions:
@@ -24,7 +24,7 @@
 //   processes then share them all, so that none waits behind a long turn while a core is idle.
 //
 // A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
-// except by really working. journal/one-rule-for-placement.md has the measurements.
+// except by really working. journal/homes-that-give-way.md has the measurements.
 #pragma once
 
 #include <cstdint>
@@ -52,6 +52,7 @@ class Planner {
   void plan(std::vector<Dweller>& dwellers, std::span<const double> idle);
 
   [[nodiscard]] bool is_overfull() const { return shape_.is_overfull; }
+  [[nodiscard]] bool is_shared() const { return shape_.is_shared; }
 
  private:
   struct Shape {

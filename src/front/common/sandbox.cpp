@@ -23,8 +23,8 @@ constexpr short kOwnCalls[] = {
 #include "own_calls.inc"
 };
 // Home cores need these, and nothing else does.
-constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getscheduler,
-                                    SYS_sched_setscheduler, SYS_tgkill};
+constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getattr,
+                                    SYS_sched_setattr, SYS_tgkill};
 // The guest does without these if they are refused, or makes them only where the program has asked for the
 // same.
 constexpr short kOptionalCalls[] = {

@@ -15,14 +15,16 @@ namespace {
 
 using wire::Cores;
 using wire::kEveryCore;
+using wire::Policy;
 
-constexpr int64_t kReviewInterval = 10 * kMillisecond;
+constexpr int64_t kReviewInterval = wire::Home::kReviewInterval;
 // A process that lives or uses rings only briefly is not worth moving.
 constexpr int64_t kFirstReview = 100 * kMillisecond;
 constexpr int64_t kAgentsSilence = kSecond;
 constexpr uint32_t kPlansBetweenLooks = 4;
-// The process leaves when a late turn follows another within this many, so not for one stall of the machine.
-constexpr uint32_t kTurnsOnProbation = 4;
+// A thread keeps out for this many times the delay that made it step out. So homes delay a twentieth of its
+// time at most, and a burst that comes again finds it free.
+constexpr int64_t kAbsenceForDelay = 20;
 // The process stays away for twice as long whenever it has to leave again within as long as it was away.
 constexpr int64_t kShortestAbsence = 20 * kMillisecond;
 constexpr int64_t kLongestAbsence = 2 * kSecond;
@@ -49,7 +51,8 @@ constinit struct {
   int64_t review_at;          // in ticks. Until then, a thread that is at home need not review it
   int64_t company_until;
   int64_t metered_at;
-  int64_t cpu_time;    // the process's, at that time
+  int64_t cpu_time;  // the process's, at that time
+  uint64_t default_slice;
   bool is_unconfined;  // `allowed` is the whole cpuset, and so must follow the cpuset's changes
   Cores allowed;       // the threads' affinity when they are away
   Cores taken;         // their affinity at home
@@ -66,9 +69,26 @@ bool set_affinity(int thread, const Cores& cores) {
   return sys(SYS_sched_setaffinity, thread, sizeof cores, &cores) == 0;
 }
 
-void change_policy(int thread, int from, int to) {
-  const sched_param no_priority{};
-  if (sys(SYS_sched_getscheduler, thread) == from) sys(SYS_sched_setscheduler, thread, to, &no_priority);
+// SCHED_FIFO if the kernel refuses, which no home changes.
+Policy policy_of(int thread) {
+  Policy policy{.kind = SCHED_FIFO};
+  sys(SYS_sched_getattr, thread, &policy, sizeof policy, 0);
+  return policy;
+}
+
+void set_policy(int thread, Policy policy) {
+  sys(SYS_sched_setattr, thread, &policy, 0);
+}
+
+// Whether leaving would give the calling thread this policy back. The kernel tells its default slice only by
+// setting it.
+bool is_default(const Policy& policy) {
+  if (policy.kind != SCHED_OTHER || policy.flags != 0) return false;
+  if (policy.slice == household.default_slice) return true;
+  set_policy(0, {.niceness = policy.niceness});
+  household.default_slice = policy_of(0).slice;
+  if (policy.slice != household.default_slice) set_policy(0, policy);
+  return policy.slice == household.default_slice;
 }
 
 // The kernel tells a thread's cpuset only by cutting a wider affinity down to it. The caller puts a narrower
@@ -79,7 +99,7 @@ Cores widen_to_cpuset(int thread) {
 }
 
 void release(int thread, const Cores& taken) {
-  change_policy(thread, SCHED_BATCH, SCHED_OTHER);
+  if (Policy policy = policy_of(thread); policy.leave_home()) set_policy(thread, policy);
   const Cores present = affinity_of(thread);
   if (present == household.allowed && !household.is_unconfined) return;
   if (present != taken) {
@@ -182,7 +202,8 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
     return stay_away(now);
   }
   if (cores.empty() || !cores.lies_within(present)) return;
-  if (sys(SYS_sched_getscheduler, 0) != SCHED_OTHER) return stay_away(now);
+  const Policy policy = policy_of(0);
+  if (!is_default(policy)) return stay_away(now);
   add_resident(thread, sys(SYS_gettid), seat);
   if (seat != HomeState::kNoSeat) {
     mailbox->home.seats.add(seat);
@@ -190,7 +211,7 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
     set_taken(cores);
   }
   if (!set_affinity(0, cores)) return stay_away(now);
-  change_policy(0, SCHED_OTHER, SCHED_BATCH);
+  set_policy(0, {.kind = SCHED_BATCH, .niceness = policy.niceness, .slice = Policy::kSliceAtHome});
   // An agent that has ended the home meanwhile may have looked for this thread too soon.
   const wire::Home& shared = mailbox->home;
   if (shared.plan.load() == 0 || !cores.lies_within(has_seat(thread) ? shared.seats : shared.taken))
@@ -211,6 +232,7 @@ void follow_plan(Thread& thread, int64_t now) {
   HomeState& own = thread.waits.home;
   if (!may_be_placed(now)) return;
   wire::Home& shared = mailbox->home;
+  shared.reviews.store_release(shared.reviews.load() + 1);
   const uint32_t plan = household.plan;
   const bool is_new = std::exchange(own.plan, plan) != plan;
   if (!shared.seats.empty())
@@ -225,7 +247,7 @@ void follow_plan(Thread& thread, int64_t now) {
   if (looks && is_resident(thread) && affinity_of(0) != cores_of(thread)) release_all();
   if (home != household.taken || shared.taken != household.taken)
     release_if([](const Thread& each) { return !has_seat(each); });
-  if (!is_resident(thread) && now >= household.away_until &&
+  if (!is_resident(thread) && now >= household.away_until && own.turn_began_at >= own.away_until &&
       (looks || !home.empty() || household.allowed.empty()))
     move_in(thread, home, HomeState::kNoSeat, now);
   shared.allowed = household.allowed;
@@ -252,7 +274,6 @@ void note_company(HomeState& own, int64_t now) {
 bool is_cramped(int64_t now) {
   if (now - household.metered_at < kReviewInterval / 2) return false;
   const int64_t total = process_cpu_time();
-  mailbox->home.judged_ms.store_release(static_cast<uint16_t>(total / kMillisecond));
   const int64_t time = std::min(now - std::exchange(household.metered_at, now), kReviewInterval);
   const int64_t room = time / 100 * count_of(household.taken);
   return total - std::exchange(household.cpu_time, total) > kCrampedPercent * room && room > 0 &&
@@ -266,7 +287,7 @@ void note_seat(Thread& thread) {
 
 }  // namespace
 
-void review_home(Thread& thread, bool is_late) {
+void review_home(Thread& thread, int64_t delay) {
   HomeState& own = thread.waits.home;
   if (own.review_at == 0) {
     add_birth_credit(2);
@@ -275,18 +296,20 @@ void review_home(Thread& thread, bool is_late) {
   }
   // A late turn counts only if leaving could help. Otherwise the process would stay away from a machine that
   // is full, or slow to wake its cores, which is where a home gains most.
-  const bool counts =
-      is_late && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0;
-  const bool is_too_late = counts && own.lateness > 0;
-  own.lateness = counts ? kTurnsOnProbation : std::max(own.lateness, 1U) - 1;
+  const bool is_late =
+      delay > 0 && is_resident(thread) && !own.is_seated && mailbox->home.is_overfull.load() == 0;
   if (own.has_company && is_resident(thread) && !own.is_seated)
     own.review_at = __atomic_load_n(&household.review_at, __ATOMIC_RELAXED);
-  if ((!is_too_late && own.turn_began_at < own.review_at) || !household.lock.try_lock()) return;
+  if ((!is_late && own.turn_began_at < own.review_at) || !household.lock.try_lock()) return;
   own.review_at = own.turn_began_at + word(to_ticks(kReviewInterval));
   __atomic_store_n(&household.review_at, own.review_at, __ATOMIC_RELAXED);
   const int64_t now = rough_now();
   note_company(own, now);
-  if ((own.has_company && !mailbox->home.cores.empty() && is_cramped(now)) || is_too_late) stay_away(now);
+  if (is_late) {
+    own.away_until = own.turn_began_at + std::min(kAbsenceForDelay * delay, word(to_ticks(kLongestAbsence)));
+    release_self(thread);
+  }
+  if (own.has_company && !mailbox->home.cores.empty() && is_cramped(now)) stay_away(now);
   follow_plan(thread, now);
   note_seat(thread);
   household.lock.unlock();
@@ -295,7 +318,7 @@ void review_home(Thread& thread, bool is_late) {
 void take_seat(Thread& thread, uint64_t number) {
   const Locked locked(household.lock);
   const int64_t now = rough_now();
-  if (household.allowed.empty()) follow_plan(thread, now);  // an exchange need not wait for the first review
+  follow_plan(thread, now);  // an exchange need not wait for the first review
   const uint32_t count = count_of(household.allowed);
   if (count < 2 || now < household.away_until || !may_be_placed(now)) return;
   uint32_t seat = 0;

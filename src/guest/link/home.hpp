@@ -1,13 +1,14 @@
 // Moves the threads that wait for rings to the process's home (protocol/wire/home.hpp), and away again.
 //
 // A thread at home has the home as its affinity. It also has the policy SCHED_BATCH, so that it lets the
-// thread that woke it finish its turn. A turn is the work from the end of one wait to the start of the next.
+// thread that woke it finish its turn, and a short slice, so that it holds up nobody with a long one. A turn
+// is the work from the end of one wait to the start of the next.
 //
-// A thread moves only itself in, between two turns. Any thread can release them all, which is called leaving.
-// The process leaves
+// A thread moves only itself in, between two turns. It steps out as soon as one turn starts late or has run
+// long, unless the host is too full for that to help. So a burst spreads as its turns begin, with no agent.
 //
-// - when a thread's turns keep starting late or running long, so a rise in load needs no agent, unless the
-//   host is too full for that to help;
+// Any thread can release them all, which is called leaving. The process leaves
+//
 // - when several of its threads use rings, and have nearly filled the home since the last review;
 // - when its home changes, or its agent falls silent; and
 // - before any call that could see an affinity or a policy, or pass them on, so the program never meets a
@@ -31,15 +32,17 @@
 
 namespace nearwire::guest {
 
-// A turn is late if its bytes waited this long for it, or if the turn before took as long. A shorter limit
-// has processes leave in ordinary bursts, and their moves then lengthen the tail.
-inline constexpr uint64_t kLateTurn = to_ticks(3 * kMillisecond);
+// A turn is late if its bytes waited this long for it. Ordinary queues reach a shorter limit, and the moves
+// then cost more than the waits.
+inline constexpr int64_t kLateTurn = to_ticks(kMillisecond);
+inline constexpr int64_t kLongTurn = 3 * kLateTurn;
 
 // NEARWIRE_HOMES=0 clears this. The process then takes no home and no seat, so it pays for waking idle cores
-// and never queues beside one. See journal/one-rule-for-placement.md.
+// and never queues beside one. See journal/homes-that-give-way.md.
 [[gnu::visibility("hidden")]] inline bool placement_is_allowed = true;
 
-void review_home(Thread& thread, bool is_late);
+// `delay` is the ticks of a late or long turn, and otherwise 0.
+void review_home(Thread& thread, int64_t delay);
 
 // At the end of a wait for rings. The wait was entered at `entered_at`, and the oldest bytes that it found
 // arrived at `ready_at`. All three are ticks of the guest's clock.
@@ -48,11 +51,11 @@ inline void begin_turn(Thread& thread, int64_t entered_at, uint64_t ready_at, in
   const int64_t age = now - static_cast<int64_t>(std::min<uint64_t>(ready_at, now));
   const int64_t long_turn = entered_at - std::exchange(own.turn_began_at, now);
   ++own.turns;
-  if (age < word(kLateTurn) && long_turn < word(kLateTurn) && own.lateness == 0 && now < own.review_at)
-    return;
+  if (age < kLateTurn && long_turn < kLongTurn && now < own.review_at) return;
   // One of a pool's threads also sleeps elsewhere between its waits, so its turns' lengths say nothing.
-  const int64_t delay = own.has_company ? age : std::max(std::min(age, now - entered_at), long_turn);
-  review_home(thread, delay >= word(kLateTurn));
+  const int64_t waited = own.has_company ? age : std::min(age, now - entered_at);
+  const bool was_long = long_turn >= kLongTurn && !own.has_company;
+  review_home(thread, was_long ? long_turn : waited >= kLateTurn ? waited : 0);
 }
 
 // When a thread of a process with several wakes a peer. A pool's worker may write and never wait for a ring.
@@ -64,7 +67,7 @@ inline void note_waking(Thread& thread) {
   const auto now = static_cast<int64_t>(ticks_now());
   if (now < own.review_at) return;
   own.turn_began_at = now;
-  review_home(thread, false);
+  review_home(thread, 0);
 }
 
 // Before a wait that must not move the thread in.

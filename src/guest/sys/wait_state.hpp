@@ -187,7 +187,8 @@ struct HomeState {
 
   int64_t turn_began_at;
   int64_t review_at;     // when to look at the agent's plan again. It is 0 until the first turn
-  uint32_t lateness;     // rises with each late turn, and falls with each other one
+  int64_t away_until;    // it keeps out of the home until then, after a late turn
+  uint32_t turns;        // since it last told the agent
   uint32_t plan;         // the last that it has seen
   int32_t placed_id;     // the thread's id while the guest has narrowed its affinity, and otherwise 0
   uint32_t born_in;      // the household's stay during which `parent` started it
@@ -196,7 +197,6 @@ struct HomeState {
   bool is_seated;        // as far as it knows. Another thread may have released it since its last review
   bool has_company;      // other threads of its process use rings too, as of its last review
   uint8_t wakings;       // of peers, since it last looked at the clock for them
-  uint32_t turns;        // since it last told the agent
 };
 
 struct SavedArray;

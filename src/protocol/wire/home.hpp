@@ -6,6 +6,8 @@
 // CPU time that the process has really used.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <cstdint>
 
@@ -49,9 +51,33 @@ constexpr Cores kEveryCore = [] {
   return cores;
 }();
 
+// A thread's policy, laid out as sched_setattr takes it.
+struct Policy {
+  // At home a turn is cut short after so many nanoseconds if others wait. Linux before 6.12 ignores this.
+  static constexpr uint64_t kSliceAtHome = 250'000;
+
+  uint32_t size = sizeof(Policy);
+  uint32_t kind = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t niceness = 0;
+  uint32_t priority = 0;
+  uint64_t slice = 0;  // the kernel takes 0 for its default, and never reports it
+  uint64_t unused[2]{};
+
+  // Undoes what a home has set, and keeps what others have. False if that is no change.
+  bool leave_home() {
+    if (kind != SCHED_BATCH && (kind != SCHED_OTHER || slice != kSliceAtHome)) return false;
+    kind = SCHED_OTHER;
+    slice = 0;
+    return true;
+  }
+};
+
 struct Home {
   static constexpr uint8_t kThreaded = 1;    // several of its threads use rings
   static constexpr uint8_t kUnconfined = 2;  // `allowed` was its whole cpuset, and must follow that
+  // In nanoseconds. A guest reviews its home at its first turn after each.
+  static constexpr int64_t kReviewInterval = 10'000'000;
 
   // The agent raises this each time that it plans, whether or not `cores` changed. It is 0 while no agent
   // places the process. A guest that sees it stand still for a second takes the agent for dead.
@@ -60,7 +86,7 @@ struct Home {
   channel::Atomic<uint32_t> turns;       // guest: counts its threads' turns, and wraps
   channel::Atomic<uint8_t> is_overfull;  // agent: the host has no cores to spare, so leaving gains nothing
   channel::Atomic<uint8_t> traits;       // guest: those above
-  channel::Atomic<uint16_t> judged_ms;   // guest, if threaded: its CPU time at its last judgement. It wraps
+  channel::Atomic<uint16_t> reviews;     // guest: counts those, and wraps
   Cores cores;                           // agent: the home. It is empty if the process has none
   Cores allowed;                         // guest: the affinity that its threads have without a home
   Cores taken;                           // guest: the affinity that it has given some threads, or empty
