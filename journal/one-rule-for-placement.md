@@ -1,5 +1,7 @@
 # One rule for placement
 
+**Partly replaced** by [homes that give way](homes-that-give-way.md).
+
 **A turn may wait 55 µs for its core, on average.** The planner that applies this has 19 constants for 36, and about 240 lines for 330. It follows [a rule that did not measure better](the-square-root-rule.md).
 
 A figure is the gain in requests per CPU-second over TCP's, and then p99 over TCP's. All are from 8 cores of a quiet KVM guest with AMD EPYC cores, at 40% of TCP's peak unless said, with two or three benchmarks side by side.
@@ -126,7 +128,7 @@ So the tail here was of the size of the lab's own pauses. No burst of seconds ca
 
 ## Reference: the rules of homes
 
-These are the present rules in full. The manual has the common cases.
+These were the rules at the time. [A later entry](homes-that-give-way.md#reference-the-rules-of-homes) has the present ones.
 
 A lightly loaded host spends much of its CPU time waking idle cores. So the agent gathers its processes on a few cores, within the operator's affinity.
 One rule decides how few: **a turn may wait 55 µs for its core, on average.** With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is about T × b^k / (1 − b).

@@ -12,7 +12,8 @@ syscall = ctypes.CDLL(None).syscall
 def policy_of(thread):
     policy = ctypes.create_string_buffer(LAYOUT.size)
     assert syscall(GET, thread, policy, LAYOUT.size, 0) == 0
-    return dict(zip(("kind", "flags", "niceness", "priority", "slice"), LAYOUT.unpack(policy)[1:6], strict=True))
+    names = "kind", "flags", "niceness", "priority", "slice"
+    return dict(zip(names, LAYOUT.unpack(policy)[1:6], strict=True))
 
 
 def choose_slice(nanoseconds):
