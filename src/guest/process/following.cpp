@@ -145,7 +145,6 @@ void follow(File& file, Kind kind, int descriptor) {
   file.descriptor = descriptor;
   file.descriptor_count = 1;
   file.users.store(1);
-  make_room_for_private(descriptor);
   raise_descriptor_limit(descriptor);
   before_new_number(file, descriptor);
   set_file_at(descriptor, &file);

@@ -174,15 +174,6 @@ int make_private(long descriptor) {
   return placed;
 }
 
-void make_room_for_private(int open) {
-  static bool has_room;
-  if (has_room || highest_private >= 0 || *channel::single_threaded == 0) return;
-  const long copy = copy_out_of_the_way(open);
-  has_room = copy >= 0;
-  if (has_room) sys(SYS_close, copy);
-  limit_below_private.store(0);
-}
-
 void close_private(int& descriptor) {
   const int closing = descriptor;
   if (closing < 0) return;

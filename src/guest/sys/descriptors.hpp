@@ -47,9 +47,6 @@ int private_copy(int descriptor);
 int private_copy_anywhere(int descriptor);
 // As `private_copy`, and closes the original. Passes a negative argument on as -1.
 int make_private(long descriptor);
-// Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
-// waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
-void make_room_for_private(int open);
 // Makes a private descriptor only to keep a number from the program: a high free one under `below`, or
 // else the lowest. Returns -1 if there is none.
 int take_free_number(long below);
