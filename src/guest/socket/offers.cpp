@@ -224,7 +224,8 @@ void offer(Socket& socket) {
 
 void note_slot(Socket& socket) {
   Offering& offering = socket.offering;
-  offering.tcp_bytes = offering.retry_at = offering.waited = 0;
+  offering.tcp_bytes = offering.retry_at = offering.waited = offering.reads_out_of_lane = 0;
+  offering.is_out_of_lane = false;
   offering.is_old = true;
   offering.cookie = socket.holders.cookie();
 }
@@ -275,6 +276,18 @@ void count_call_without_dialler(Socket& socket) {
   const Locked locked(process_lock);
   end_rings(socket);
   if (socket.is(State::kFresh)) back_off(socket, Reason::kOffered);
+}
+
+// It may soon move on to another set. So it seeks a slot in this one's lane only once its reads over TCP have
+// cost about as much as that does.
+void count_read_out_of_lane(Socket& socket) {
+  constexpr uint32_t kReadsForClaim = 4;
+  Offering& offering = socket.offering;
+  if (!offering.is_out_of_lane || socket.kernel_waiters.load() == 0 ||
+      ++offering.reads_out_of_lane < (offering.needs_agent ? kPointsToRepayAgent : kReadsForClaim))
+    return;
+  const Locked locked(process_lock);
+  end_rings(socket);
 }
 
 Socket* offered_socket(uint64_t token) {
@@ -407,6 +420,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
   if (!sent) offering.has_read_tcp = true;
+  if (!sent && socket.is(State::kRing)) count_read_out_of_lane(socket);
   if (socket.is(State::kRing)) return count_call_without_dialler(socket);
   // This call stands for the direct ones before it.
   const uint64_t points = (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint);

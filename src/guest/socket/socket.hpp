@@ -96,6 +96,8 @@ struct Offering {
   uint8_t waited;      // its calls over TCP in a slot that its dialler has yet to join
   uint8_t next_level;  // once it has troubled the agent: the process's level if that proves a waste
   bool was_accepted;
+  bool is_out_of_lane;        // the set that watches it will not listen to its slot's desk (wait/lanes.hpp)
+  uint8_t reads_out_of_lane;  // over TCP, for that reason
   int64_t opened_at;
   uint64_t peer;  // the name in its last ticket
   // Since when it could have had a slot at another lane's desk, or 0.

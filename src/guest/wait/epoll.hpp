@@ -21,6 +21,7 @@
 //   epoll_wait.cpp  the wait itself
 //   set_sleep.cpp   what a thread does to a set around a sleep
 //   set_bells.cpp   what wakes a thread that sleeps on a set
+//   lanes.cpp       which desks a set leaves to other sets
 //   sharing.cpp     sets that other processes hold
 #pragma once
 

@@ -13,6 +13,7 @@
 #include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/wait/lanes.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "guest/wait/watches.hpp"
 
@@ -157,7 +158,7 @@ class Control {
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
   if (!begin_holding(socket)) return {-ENOMEM, false};
   if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL) {
-    socket.offering.lane = 1 + set.slab.index % kSleepersLanes;
+    socket.offering.lane = lane_of(set);
     seek_slot_if_new(socket, Ahead::kOfWait);
   }
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);

@@ -57,6 +57,7 @@ struct alignas(64) EpollSet : File {
   bool may_miss_fins;        // see `look_for_missed_fins`
   uint16_t word_count;       // of `words`
   uint8_t most_words;        // of marks, that its sockets have reached in any channel
+  uint8_t vain_wakes;        // rises with each sleep that ends for nothing, and falls with each useful one
   ScanAccount scans;
   ScannedChannel scanned[kMostScanned];
 
@@ -65,6 +66,7 @@ struct alignas(64) EpollSet : File {
   MappingSet mappings;          // * every channel that it listens to
   MappingSet unscanned;         // those of them that are not in `scanned`
   int64_t fins_due_at;
+  int64_t keeps_to_lane_until;                                          // * see lanes.hpp
   uint32_t guests_watches;                                              // how many
   uint32_t sleepers_beside;                                             // see kBeside
   uint32_t files_that_tell_once;                                        // how many of its watches are for one
@@ -156,6 +158,8 @@ inline int place_to_sleep(const EpollSet& set) {
 bool listen_to(EpollSet& set, Mapping& mapping);
 bool listen_for_inner_set(EpollSet& outer, Mapping& mapping);
 bool make_mixed(EpollSet& set);
+// The caller sees to the set's watches on that channel.
+void stop_listening_to(EpollSet& set, Mapping& mapping);
 // Takes the set out of its private one, and shuts the incoming rings of its sockets.
 void do_without_bells(EpollSet& set);
 // While this is not 0, no set gets a private one. It changes under process_lock.

@@ -8,6 +8,7 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/kernel_events.hpp"
+#include "guest/wait/lanes.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
@@ -15,6 +16,9 @@ namespace {
 
 // While rings keep a loop busy, the kernel's events wait no longer than this.
 constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
+
+// A quicker call has only found the edge of a bell that rang while the thread was awake.
+constexpr uint64_t kShortestSleep = to_ticks(10 * kMicrosecond);
 
 bool kernel_is_due(const EpollSet& set, uint64_t now) {
   return set.kernel_is_due || now - set.kernel_asked_at > kKernelInterval || set.unscanned_count > 0;
@@ -35,7 +39,12 @@ class Wait {
     uint32_t rounds_cut_short = 0;
     for (Spinner spinner(&deadline_, set_.guests_watches, thread_);; received = 0) {
       if (received == 0 && (result = await_news(spinner)) < 0) break;
-      if ((result = report()) != 0) break;
+      const bool was_woken = std::exchange(has_slept_, false) && result > 0;
+      if ((result = report()) != 0) {
+        if (was_woken && set_.vain_wakes > 0) --set_.vain_wakes;
+        break;
+      }
+      if (was_woken) note_vain_wake();
       // Events that came to nothing may have kept others out of the array.
       const bool may_have_more = kernel_.was_cut_short() && ++rounds_cut_short <= kMaxMappings;
       if (mailbox->notices.load() != 0) {
@@ -77,6 +86,7 @@ class Wait {
       const uint64_t asked_at = ticks_now();
       result = kernel_.ask(timeout);
       if (sleeps) state.last_sleep = set_.kernel_asked_at - asked_at;
+      has_slept_ = sleeps && state.last_sleep > kShortestSleep;
       if (sleeps && (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond)))
         deadline_.expire();
     } else if (kernel_.signal_goes_first()) {
@@ -87,6 +97,16 @@ class Wait {
       stand_back();
     review_scanning(set_, sleeps && !is_busy(state));
     return result;
+  }
+
+  // See lanes.hpp. It acts once a third of the sleeps have lately been such.
+  [[gnu::cold, gnu::noinline]] void note_vain_wake() {
+    constexpr uint8_t kMost = 64;
+    if (*channel::single_threaded != 0 || (set_.vain_wakes += 2) < kMost) return;
+    set_.vain_wakes = 0;
+    set_.lock.unlock();
+    keep_sets_to_lanes();
+    set_.lock.lock();
   }
 
   [[nodiscard]] int64_t longest_sleep() const {
@@ -139,6 +159,7 @@ class Wait {
   Thread& thread_;
   KernelEvents kernel_;
   Deadline deadline_;
+  bool has_slept_ = false;           // in the last `await_news`
   uint64_t oldest_at_ = UINT64_MAX;  // when the first watch that it reports became ready
 };
 

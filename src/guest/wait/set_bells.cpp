@@ -63,11 +63,6 @@ bool move_bells_apart(EpollSet& set) {
   return true;
 }
 
-void stop_hearing(EpollSet& set, const Mapping& mapping) {
-  unregister_bell(home_of_bells(set), mapping);
-  drop_channel(set, index_of(mapping));
-}
-
 // Its bell fires as it is added, so a sleeper wakes and asks the channel to ring.
 bool add_channel(EpollSet& set, Mapping& mapping) {
   const uint32_t index = index_of(mapping);
@@ -220,17 +215,21 @@ void listen_for_seals() {
   });
 }
 
+void stop_listening_to(EpollSet& set, Mapping& mapping) {
+  {
+    const Locked locked(set.lock);
+    unregister_bell(home_of_bells(set), mapping);
+    drop_channel(set, index_of(mapping));
+    wake_a_sleeper(set);  // which may have been looking at the doorbells in their old order
+  }
+  choose_path(set);
+}
+
 // Closing the bell would not take it out of a set, since the other side has it open too.
 void forget_channel(Mapping& mapping) {
   BellSet::remove_from_all(mapping);
   for_each_set([&](EpollSet& set) {
-    if (!set.mappings.has(index_of(mapping))) return;
-    {
-      const Locked locked(set.lock);
-      stop_hearing(set, mapping);
-      wake_a_sleeper(set);  // which may have been looking at the doorbells in their old order
-    }
-    choose_path(set);
+    if (set.mappings.has(index_of(mapping))) stop_listening_to(set, mapping);
   });
 }
 

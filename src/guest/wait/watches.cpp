@@ -5,6 +5,7 @@
 #include "guest/socket/echo.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/peers_death.hpp"
+#include "guest/wait/lanes.hpp"
 #include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
@@ -225,7 +226,12 @@ void tell_outer_sets(EpollSet& set) {
 bool prepare_set(EpollSet& set, Socket& socket, uint32_t events) {
   if (kernel_tells_all(socket)) return false;
   set.has_one_shots |= (events & EPOLLONESHOT) != 0;
-  if (socket.slot.load() != nullptr && listen_to(set, *socket.mapping)) return true;
+  if (socket.slot.load() != nullptr) {
+    const bool is_refused =
+        !set.mappings.has(index_of(*socket.mapping)) && is_out_of_lane(set, *socket.mapping);
+    if (!is_refused && listen_to(set, *socket.mapping)) return true;
+    if (is_refused && socket.offering.lane == lane_of(set)) socket.offering.is_out_of_lane = true;
+  }
   if (socket.slot.load() == nullptr || has_buffered(socket)) make_mixed(set);
   return false;
 }
@@ -428,6 +434,8 @@ EpollSet* new_epoll_set() {
   set->thread = 0;
   set->bells_apart = -1;
   set->scans = {};
+  set->vain_wakes = 0;
+  set->keeps_to_lane_until = 0;
   set->may_miss_fins = false;
   set->is_mixed = set->is_seen_outside = set->has_one_shots = set->has_watched_connection = false;
   return set;
