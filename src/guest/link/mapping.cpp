@@ -72,6 +72,7 @@ void add_peer(Mapping& mapping, uint32_t desk, uint64_t name, int bell) {
 
 void forget_peer(Mapping& mapping, uint32_t desk) {
   const Locked locked(mapping.their_bell_lock);
+  while (mapping.ringers.load() != 0) nap(20 * kMicrosecond);
   close_private(mapping.their_bells[desk]);
   mapping.peers &= ~(uint64_t{1} << desk);
 }
@@ -343,7 +344,7 @@ void end_mapping(Mapping& mapping) {
 void forget_mappings() {
   for (MappingSet* set : {&ended_mappings, &live_mappings}) {
     set->for_each([](Mapping& mapping) {
-      mapping.their_bell_lock.forget_holder();
+      mapping.forget_ringers();
       mapping.onlookers = 0;
       mapping.sockets.forget();
       clear(mapping);

@@ -6,6 +6,7 @@
 
 #include "guest/link/device_bell.hpp"
 #include "guest/sys/lock.hpp"
+#include "guest/sys/signals.hpp"
 #include "protocol/channel/claim.hpp"
 #include "protocol/channel/reader.hpp"
 #include "protocol/wire/messages.hpp"
@@ -61,8 +62,10 @@ struct alignas(64) Mapping {
   uint32_t side;
   uint64_t id;           // the agent's
   int bell;              // the other side rings it
-  Lock their_bell_lock;  // keeps one of `their_bells` open while it is rung. It is taken last of all
+  Lock their_bell_lock;  // to change `their_bells`, or to become a ringer. It is taken last of all
   Tenants sockets;
+  PrivateAtomic<uint32_t>
+      ringers;  // the threads that are using one of `their_bells`, which stay open meanwhile
   // By desk, or -1. Between two kernels the first is a copy of the session's socket (link/hang_up.hpp).
   int their_bells[channel::kDesks];
   uint64_t peers;  // a bit for each of those
@@ -72,12 +75,22 @@ struct alignas(64) Mapping {
   uint32_t most_blocks;
   DeviceBell device_bell;  // between two kernels, in place of theirs
 
-  // The child of a vfork has descriptors of its own, and could be killed with the lock.
+  // Waking an idle core takes so long that another thread would go to sleep on a lock held across it. The
+  // child of a vfork has descriptors of its own, and could be killed with the lock.
   template <typename Use>
   auto with_their_bell(uint32_t their_desk, Use use) {
     if (in_vfork_child(front::this_thread())) return use(their_bells[their_desk]);
-    const Locked locked(their_bell_lock);
-    return use(their_bells[their_desk]);
+    their_bell_lock.lock();
+    ringers.fetch_add(1);
+    const int their_bell = their_bells[their_desk];
+    their_bell_lock.unlock();
+    const OnExit done([this] { ringers.fetch_sub(1); });
+    return use(their_bell);
+  }
+  // In the child of a fork.
+  void forget_ringers() {
+    their_bell_lock.forget_holder();
+    if (ringers.load() != 0) ringers.store(0);
   }
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return *own_doorbell; }

@@ -356,7 +356,7 @@ void sets_after_fork_in_child() {
   forget_number_takers();
   if (bars_on_nesting != 0) bars_on_nesting = 0;
   front::this_thread().waits.held.count = 0;
-  live_mappings.for_each([](Mapping& mapping) { mapping.their_bell_lock.forget_holder(); });
+  live_mappings.for_each([](Mapping& mapping) { mapping.forget_ringers(); });
   forget_long_sleepers();
   forget_poll_memory_holder();
   BellSet::close_all(true);
