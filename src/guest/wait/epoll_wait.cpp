@@ -105,7 +105,7 @@ class Wait {
     if (*channel::single_threaded != 0 || (set_.vain_wakes += 2) < kMost) return;
     set_.vain_wakes = 0;
     set_.lock.unlock();
-    keep_sets_to_lanes();
+    keep_sets_to_lanes(set_);
     set_.lock.lock();
   }
 

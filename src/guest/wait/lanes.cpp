@@ -18,8 +18,12 @@ bool is_out_of_lane(const EpollSet& set, const Mapping& mapping) {
   return is_shared && !may_be_nested;
 }
 
-void keep_sets_to_lanes() {
+// Sets that have the same lane go on waking each other, and must not pay for this each time.
+void keep_sets_to_lanes(const EpollSet& woken) {
   constexpr int64_t kSpell = 10 * kSecond;
+  constexpr int64_t kBetweenLooks = 100 * kMillisecond;
+  if (__atomic_load_n(&woken.keeps_to_lane_until, __ATOMIC_RELAXED) - kSpell + kBetweenLooks > rough_now())
+    return;
   const Locked locked(process_lock);
   for_each_set([](EpollSet& set) {
     if (set.descriptor < 0) return;

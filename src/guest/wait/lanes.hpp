@@ -16,8 +16,9 @@ inline uint32_t lane_of(const EpollSet& set) {
   return 1 + set.slab.index % kSleepersLanes;
 }
 
-// With no lock held. For some seconds from now, every set keeps to its lane.
-[[gnu::cold]] void keep_sets_to_lanes();
+// With no lock held, for a set that has often been woken for nothing. For some seconds from now, every set
+// keeps to its lane.
+[[gnu::cold]] void keep_sets_to_lanes(const EpollSet& woken);
 
 // With process_lock. Whether the set must not listen to this desk.
 bool is_out_of_lane(const EpollSet& set, const Mapping& mapping);
