@@ -281,7 +281,7 @@ void count_call_without_dialler(Socket& socket) {
 // It may soon move on to another set. So it seeks a slot in this one's lane only once its reads over TCP have
 // cost about as much as that does.
 void count_read_out_of_lane(Socket& socket) {
-  constexpr uint32_t kReadsForClaim = 4;
+  constexpr uint32_t kReadsForClaim = 16;
   Offering& offering = socket.offering;
   if (!offering.is_out_of_lane || socket.kernel_waiters.load() == 0 ||
       ++offering.reads_out_of_lane < (offering.needs_agent ? kPointsToRepayAgent : kReadsForClaim))
