@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include "guest/guest.hpp"
+#include "guest/link/home.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/notices.hpp"
@@ -201,13 +202,16 @@ bool passes_after_fork(const Call& call) {
   return false;
 }
 
-// Other threads go on meanwhile, and a new run would make the end a reset.
+// Other threads go on meanwhile, and a new run would make the end a reset. Peers send requests until they get
+// the FINs, so the process must not lose its core to peers that it has woken, or wait for a home.
 void before_exit(Exit exit) {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
+  if (exit == Exit::kForGood) step_out();
   const Locked locked(process_lock);
   if (exit == Exit::kForGood) hold_off_slots();
   for (Socket& socket : sockets) {
     if (!has_rings(socket)) continue;
+    if (exit == Exit::kForGood) wind_down_at_exit(socket);
     end_rings(socket);
     if (socket.holders.may_be_shared()) refill_between_calls(socket);
     // To end on unread bytes is a reset, so the peer is not told to expect a FIN (socket/peers_death.hpp).

@@ -139,6 +139,19 @@ void wind_down(Socket& socket) {
   socket.is_wound_down = true;
 }
 
+// With both turns. Returns the ring on whose futex the peer sleeps, where no FIN would wake it.
+channel::Ring* end_rings_ahead_of_fin(Socket& socket) {
+  seal_rings(socket);
+  wind_down(socket);
+  channel::Ring& outgoing = socket.out.ring.ring();
+  const bool has_sleeper =
+      socket.is_wound_down &&
+      channel::announce(socket.mapping->their_doorbell(socket.mapping->peers_desk_in(socket.slot_index)),
+                        socket.slot_index, outgoing) &&
+      (channel::find_sleepers(outgoing.sleeping, channel::Requests::kLeave) & channel::kSleepsOnFutex) != 0;
+  return has_sleeper ? &outgoing : nullptr;
+}
+
 // For a close whose recall has no room. The reader takes the rest in place behind the run's reset, as it does
 // a killed writer's. An heir could not write behind such bytes, and its reset must not stand for a FIN.
 bool leave_rest_in_ring(Socket& socket) {
@@ -211,18 +224,18 @@ Farewell::Farewell(int descriptor) {
       socket.options.on_close.l_onoff != 0)
     return;
   stamp_end(socket);
-  seal_rings(socket);
-  wind_down(socket);
-  channel::Ring& outgoing = socket.out.ring.ring();
-  if (socket.is_wound_down &&
-      channel::announce(socket.mapping->their_doorbell(socket.mapping->peers_desk_in(socket.slot_index)),
-                        socket.slot_index, outgoing) &&
-      (channel::find_sleepers(outgoing.sleeping, channel::Requests::kLeave) & channel::kSleepsOnFutex) != 0)
-    slept_on_ = &outgoing;
+  slept_on_ = end_rings_ahead_of_fin(socket);
 }
 
 Farewell::~Farewell() {
   if (slept_on_ != nullptr) wake_futex(*slept_on_);
+}
+
+void wind_down_at_exit(Socket& socket) {
+  const TurnsIfFree turns(socket, 0);
+  if (!turns || !may_wind_down(socket) || socket.users.load() != 1 || socket.options.on_close.l_onoff != 0)
+    return;
+  if (channel::Ring* slept_on = end_rings_ahead_of_fin(socket)) wake_futex(*slept_on);
 }
 
 void catch_up_on_end(Socket& socket) {

@@ -43,6 +43,9 @@ class Farewell {
   channel::Ring* slept_on_ = nullptr;
 };
 
+// The same before the process ends for good. `end_rings` must follow.
+void wind_down_at_exit(Socket& socket);
+
 // Before a call that asks how the connection is.
 void catch_up_on_end(Socket& socket);
 // When a read has met a FIN or an error. On return, any error that a recall has met is held.
