@@ -72,8 +72,8 @@ Each p99 is from 4 s or less, so those are noisy.
 ## What it costs
 
 - Fewer bytes are on rings: 87 to 99% in the single chains, against nearly all, and 81% in the whole shop, against 94%.
-- A process that cannot get desks for its lanes claims again and again, at most once in 50 ms and 16 reads for each socket.
-- Sets that have the same lane, as they do beyond 15, still wake each other.
+- A process that is refused desks for its lanes claims again and again, at most once in 50 ms and 16 reads for each socket.
+- Sets that have the same lane, as they do beyond 15, still wake each other. So do those of a process with `RLIMIT_AS`, which has no lanes.
 
 ## What stands in the way
 

@@ -320,6 +320,7 @@ bool tries_slot(Socket& socket, Mapping& mapping, const wire::Attach& message) {
   if (!wants_slot(socket) || !socket.holders.confirm_alone(socket)) return false;
   const TurnsIfFree turns(socket, kMillisecond);
   if (!turns) return remove_lasting_marks(socket.descriptor, wire::kSlotMarks), false;
+  mapping.lane = static_cast<uint8_t>(socket.offering.lane);  // the agent keeps such a channel for one lane
   enter_slot(socket, mapping, message.slot);
   note_slot(socket);
   socket.offering.refusals = 0;

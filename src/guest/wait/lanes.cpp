@@ -24,6 +24,7 @@ void keep_sets_to_lanes(const EpollSet& woken) {
   constexpr int64_t kBetweenLooks = 100 * kMillisecond;
   if (__atomic_load_n(&woken.keeps_to_lane_until, __ATOMIC_RELAXED) - kSpell + kBetweenLooks > rough_now())
     return;
+  if (address_space_limit() != RLIM_INFINITY) return;  // it asks for no lanes
   const Locked locked(process_lock);
   for_each_set([](EpollSet& set) {
     if (set.descriptor < 0) return;
