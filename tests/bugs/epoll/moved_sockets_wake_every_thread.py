@@ -3,7 +3,8 @@
 """Once sockets have moved between the epoll sets of a server's threads, each message wakes all of those threads.
 
 The sockets go on moving while every answer is checked. Then one of them stays in a set that it did not begin in. The other
-threads must come to sleep through its messages, and those must be on rings again.
+threads must come to sleep through its messages, and those must be on rings again. All this is done with connections that have
+tickets, and again with ones that the agent pairs.
 
 Control: the sockets stay in their first sets.
 """
@@ -45,18 +46,30 @@ def server(s, trigger):
                 sockets[number].sendall(request)
 
     threads = [threading.Thread(target=serve, args=[index], daemon=True) for index in range(THREADS)]
-    for thread, its_set in zip(threads, sets):
-        accepted = ends.LISTENER.accept()[0]
-        sockets[accepted.fileno()] = accepted
-        its_set.register(accepted, select.EPOLLIN)
+    for thread in threads:
         thread.start()
     del threads[MOVES % THREADS if trigger else 0]  # which ends up with the first socket
-    while s.recv(1) == b"?":
-        s.sendall(b"%12d" % wakings(threads))
+    while (order := s.recv(1)) in (b"+", b"?"):
+        for its_set in sets if order == b"+" else []:
+            accepted = ends.LISTENER.accept()[0]
+            sockets[accepted.fileno()] = accepted
+            its_set.register(accepted, select.EPOLLIN)
+        if order == b"?":
+            s.sendall(b"%12d" % wakings(threads))
 
 
-def client(s, _):
+def lose_tickets():
+    """A process whose connections are too short to repay a claim asks for no tickets."""
+    with socket.create_server(("127.0.0.1", 0)) as own:
+        for _ in range(60):
+            with socket.create_connection(own.getsockname()) as brief, own.accept()[0] as other:
+                brief.send(b"x"), other.recv(1)
+
+
+def move_and_stay(s, kept):
+    s.sendall(b"+")
     sockets = [socket.create_connection((ends.ADDRESS, ends.PORT), timeout=30) for _ in range(THREADS)]
+    kept += sockets
 
     def ask(one, request):
         one.sendall(request)
@@ -86,8 +99,16 @@ def client(s, _):
         woken = others_wakings() - before
         if is_on_rings and woken < BATCH // 4:
             break
-    s.sendall(b".")
     return "on TCP" if not is_on_rings else "asleep" if woken < BATCH // 4 else f"woken {woken} times"
 
 
-ends.run(lambda said: said == "asleep")
+def client(s, _):
+    kept = []
+    claimed = move_and_stay(s, kept)
+    lose_tickets()
+    offered = move_and_stay(s, kept)
+    s.sendall(b".")
+    return f"{claimed}, {offered}"
+
+
+ends.run(lambda said: said == "asleep, asleep")
