@@ -50,7 +50,7 @@ void reload(const control::Client& agent) {
   }
   // Another version may have other settings and defaults, so a difference counts only if a worker has failed.
   const bool has_failed = agent.status().at("restarts") > restarts + 1;
-  const json in_force = agent.call("settings");
+  const json in_force = agent.call("settings", {{"in_force", true}});
   for (const auto& [key, wanted] : answer.at("settings").items()) {
     if (has_failed && in_force.value(key, wanted) != wanted) {
       base::fail("the agent could not start with the new configuration, and has kept the old: see its log");

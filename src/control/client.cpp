@@ -51,6 +51,12 @@ std::string line_of(const nlohmann::json& request) try {
 
 }  // namespace
 
+bool waits_for_seals(const nlohmann::json& request) {
+  const nlohmann::json& command = request.at("command");
+  return command == "drain" || command == "tcp" || command == "budget" || command == "trial" ||
+         (command == "settings" && request.contains("in_force"));
+}
+
 Client Client::if_running(const std::filesystem::path& state_folder) {
   if (!has_running_agent(state_folder)) {
     base::fail("no agent is running in {}: {}", state_folder.native(), kHowToStart);
@@ -66,9 +72,10 @@ nlohmann::json Client::call(const std::string& command, nlohmann::json arguments
     base::fail("the request has {} bytes, and the agent takes {} at most", request.size(), kLongestRequest);
   const auto path = state_folder_ / kSocketName;
   const auto deadline = Clock::now() + patience_;
+  const auto for_seals = waits_for_seals(arguments) ? kLongestPacedSeals : std::chrono::seconds();
   std::string complaint = fmt::format("no agent answers at {}: {}", path.native(), kHowToStart);
   do {
-    if (const auto line = exchange(path, request, deadline)) {
+    if (const auto line = exchange(path, request, deadline + for_seals)) {
       auto answer = nlohmann::json::parse(*line);
       if (!answer.contains("error")) return std::move(answer["result"]);
       complaint = answer["error"];

@@ -8,6 +8,10 @@
 
 namespace nearwire::control {
 
+// A busy host may spread out the seals that a command calls for over so long, and answers afterwards.
+inline constexpr std::chrono::seconds kLongestPacedSeals{8};
+bool waits_for_seals(const nlohmann::json& request);
+
 // Talks to the agent that owns a state folder. Each call returns when the work is done, and throws the
 // agent's error. While the agent is starting or restarting, a call tries again until `patience` is spent.
 class Client {

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/netns.hpp"
+#include "protocol/wire/port_ranges.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -121,7 +122,7 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
 }
 
 bool Conntrack::is_helpers_port(uint16_t port) {
-  return std::ranges::count(kHelpersPorts, port) != 0;
+  return std::ranges::count(wire::kHelpersPorts, port) != 0;
 }
 
 std::set<Flow> Conntrack::helped(int family, uint16_t port) {

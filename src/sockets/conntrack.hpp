@@ -27,8 +27,6 @@ class Conntrack {
   // `find` sees only the default zone, and a search of the others walks the kernel's whole table. That is
   // worth it on the ports for which the kernel has helpers.
   static bool is_helpers_port(uint16_t port);
-  // FTP, H.323, PPTP, SIP, SANE and IRC.
-  static constexpr std::array<uint16_t, 6> kHelpersPorts{21, 1720, 1723, 5060, 6566, 6667};
   // Both ends of each connection to that port which has a helper, in any zone.
   std::set<Flow> helped(int family, uint16_t port);
 

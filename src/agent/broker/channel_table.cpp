@@ -39,6 +39,16 @@ void for_each_party(const HeldChannel& channel, Visit visit) {
   }
 }
 
+// Those that have been written within a second or so.
+int count_busy_slots(const HeldChannel& channel) {
+  const uint64_t lately = __builtin_ia32_rdtsc() - (uint64_t{1} << 32);
+  const channel::Channel& memory = channel.file()->memory();
+  return static_cast<int>(std::ranges::count_if(channel.live_slots(), [&](uint32_t slot) {
+    return std::max(memory.slots[slot].ring[0].stamp.load(), memory.slots[slot].ring[1].stamp.load()) >
+           lately;
+  }));
+}
+
 template <typename Key>
 void count_down(std::map<Key, size_t>& counts, const std::type_identity_t<Key>& key) {
   if (--counts[key] == 0) counts.erase(key);
@@ -578,6 +588,38 @@ void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed
   }
 }
 
+void ChannelTable::forbid(std::function<bool(const HeldChannel&)> is_forbidden) {
+  is_forbidden_ = std::move(is_forbidden);
+  plan_seals();
+}
+
+// The quietest go first, while the others still save the host the time for that.
+void ChannelTable::plan_seals() {
+  constexpr int64_t kCostOfDesk = 2;
+  std::vector<std::tuple<bool, double, const HeldChannel*>> in_order;
+  const bool is_over_budget = memory_->used > memory_->capacity;
+  for (const auto& [id, channel] : channels_) {
+    const bool is_forbidden = is_forbidden_(*channel);
+    if (!is_forbidden && !is_over_budget) continue;
+    const double use = 1.0 + count_busy_slots(*channel);
+    in_order.emplace_back(!is_forbidden, use / (is_forbidden ? 1 : channel->charged_bytes()), channel.get());
+  }
+  std::ranges::sort(in_order);
+  std::deque<PacedSeals::Item> items;
+  for (const auto& [is_for_budget, use, channel] : in_order) {
+    const auto desks = std::ssize(channel->desks(0)) + std::ssize(channel->desks(1));
+    items.push_back({channel->id(), std::ssize(channel->live_slots()) + kCostOfDesk * desks});
+  }
+  paced_.plan(std::move(items));
+}
+
+bool ChannelTable::seal_if_due(uint64_t id) {
+  const auto found = channels_.find(id);
+  if (found == channels_.end()) return false;
+  if (is_forbidden_(*found->second)) return end(*found->second), true;
+  return memory_->used > memory_->capacity && drop(*found->second, Reason::kBudget) != nullptr;
+}
+
 void ChannelTable::size_budget() {
   if (automatic_)
     memory_->capacity =
@@ -588,19 +630,12 @@ void ChannelTable::set_budget(std::optional<int64_t> chosen) {
   automatic_ = chosen ? std::nullopt : std::optional(AutomaticBudget::of_this_host());
   memory_->capacity = chosen.value_or(memory_->capacity);
   size_budget();
-  const int64_t bytes = memory_->capacity;
   free_ended();
   for (const auto& [id, channel] : channels_) promise_slots(*channel);
-  if (memory_->used <= bytes) return;
-  std::vector<HeldChannel*> by_size;
-  for (const auto& [id, channel] : channels_) {
+  if (memory_->used <= memory_->capacity) return;
+  for (const auto& [id, channel] : channels_)
     channel->pool().tick(1, Pool::Floor::kSeed, price_for(channel->pool()));
-    by_size.push_back(channel.get());
-  }
-  std::ranges::sort(by_size, std::greater(), &HeldChannel::charged_bytes);
-  for (HeldChannel* channel : by_size) {
-    if (memory_->used > bytes) drop(*channel, Reason::kBudget);
-  }
+  plan_seals();
 }
 
 void ChannelTable::tick_within(Clock::duration delay) {

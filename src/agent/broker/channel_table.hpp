@@ -12,6 +12,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "agent/broker/paced_seals.hpp"
 #include "agent/broker/probing.hpp"
 #include "agent/channels/budget.hpp"
 #include "agent/channels/waking.hpp"
@@ -64,10 +65,16 @@ class ChannelTable {
   // For a VM with its own kernel, which takes its memory along.
   void note_departure(const Vm& vm);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
+  // The same at the pace of PacedSeals, for the operator's switches. It replaces the last such test.
+  void forbid(std::function<bool(const HeldChannel&)> is_forbidden);
+  void pace_seals_by(PacedSeals::SpareCores meter) { paced_.go_by(std::move(meter)); }
+  // Calls `done` once the switches and the budget call for no more seals.
+  void await_paced_seals(std::function<void()> done) { paced_.await(std::move(done)); }
 
   // New channels say so in their names, for a successor that has the setting off.
   void set_wide_families(bool is_on) { has_wide_families_ = is_on; }
-  // Takes effect at once: if unused blocks are not enough, the largest channels are sealed. Empty: automatic.
+  // If unused blocks are not enough, the channels that do least with their memory are sealed, at that pace
+  // too. Empty: automatic.
   void set_budget(std::optional<int64_t> chosen);
 
   [[nodiscard]] const Channels& all() const { return channels_; }
@@ -129,6 +136,8 @@ class ChannelTable {
   // The same, but it is kept for each party that stays and has a stake in it.
   void end(HeldChannel& open, const Party* gone = nullptr);
   void free_ended();
+  void plan_seals();
+  bool seal_if_due(uint64_t id);
 
   [[nodiscard]] bool may_have_another(const Party& party, const Vm& peer) const;
   [[nodiscard]] int founder_of(const HeldChannel::Ends& ends) const;
@@ -172,6 +181,8 @@ class ChannelTable {
   asio::steady_timer next_watch_{commons_.loop};
   Clock::time_point next_tick_of_all_;
   bool has_wide_families_ = false;
+  std::function<bool(const HeldChannel&)> is_forbidden_ = [](const HeldChannel&) { return false; };
+  PacedSeals paced_{commons_.loop, std::bind_front(&ChannelTable::seal_if_due, this)};
 };
 
 }  // namespace nearwire::agent

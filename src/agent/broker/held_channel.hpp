@@ -146,6 +146,7 @@ class HeldChannel {
   [[nodiscard]] bool has_unread(int side) const;
   // Whether that side is in a slot with unread bytes, or with a peer whose socket resets on close.
   [[nodiscard]] bool has_stake(int side) const;
+  [[nodiscard]] std::vector<uint32_t> live_slots() const;
   [[nodiscard]] int64_t charged_bytes() const { return control_.amount() + pool_.bytes(); }
   [[nodiscard]] const std::shared_ptr<ChannelFile>& file() const { return file_; }
 
@@ -153,7 +154,6 @@ class HeldChannel {
   [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
   [[nodiscard]] SlotRecalls::Ends ends_of(uint32_t slot) const { return {end_of(slot, 0), end_of(slot, 1)}; }
   [[nodiscard]] bool is_live(uint32_t slot) const;
-  [[nodiscard]] std::vector<uint32_t> live_slots() const;
   void add_lease(const Lease& lease);
   // The bytes that so many slots in all would add to what the channel has paid for.
   [[nodiscard]] int64_t cost_of_slots(size_t slots) const;

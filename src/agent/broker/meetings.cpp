@@ -140,14 +140,16 @@ bool Meetings::has_wish(const Party& party, const Vm& other) const {
 
 void Meetings::introduce(Party& asker, uint32_t lane, Party& other, uint64_t netns) {
   const int64_t desks_before = channels_.desks_given();
+  if (asker.vm.is_kept_on_tcp(policy_) || other.vm.is_kept_on_tcp(policy_)) return;
   const bool is_allowed = netns == other.vm.netns_cookie && asker.vm.spec.tenant == other.vm.spec.tenant &&
-                          !policy_.drained && !asker.vm.is_among(policy_.vms) &&
-                          !other.vm.is_among(policy_.vms) && !has_helpers(asker.vm, other.vm);
+                          !has_helpers(asker.vm, other.vm);
   if (!is_allowed || !channels_.provide(asker, lane, other)) {
     // One that only asks for a lane can use the desk that it has.
     if (is_allowed && lane != 0 && channels_.partner_named(asker, other.name) != nullptr) return;
-    asker.tell(wire::Decline{.name = other.name});
-    other.tell(wire::Decline{.name = asker.name});
+    const bool is_full = is_allowed && !channels_.has_room_for({&asker, lane}, {&other, 0});
+    const auto reason = static_cast<uint32_t>(is_full ? wire::Reason::kBudget : wire::Reason::kNone);
+    asker.tell(wire::Decline{.reason = reason, .name = other.name});
+    other.tell(wire::Decline{.reason = reason, .name = asker.name});
   } else if (asker.family != other.family) {
     bring_siblings(asker, other);
     bring_siblings(other, asker);

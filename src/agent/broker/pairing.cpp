@@ -30,7 +30,7 @@ void Pairing::offer(Party& party, const wire::Offer& message) {
       offers_.emplace(ticket, Offer{ticket, &party, message, Claim(party.vm.offers, 1), Clock::now()})
           .first->second;
   by_descriptor_[party.session].emplace(message.descriptor, &offer);
-  have_examined(offer);
+  if (is_allowed(offer)) have_examined(offer);
 }
 
 void Pairing::restore(Party& party, const wire::Offer& message) {
@@ -213,8 +213,7 @@ void Pairing::tell_if_far(const Offer& offer, const Finding& finding) {
 }
 
 bool Pairing::is_allowed(const Offer& offer) const {
-  return !policy_.drained && !offer.party->vm.is_among(policy_.vms) &&
-         !policy_.ports.contains(offer.message.local.port) &&
+  return !offer.party->vm.is_kept_on_tcp(policy_) && !policy_.ports.contains(offer.message.local.port) &&
          !policy_.ports.contains(offer.message.remote.port);
 }
 
@@ -234,8 +233,8 @@ bool Pairing::keeps(SessionId session, int descriptor) const {
 }
 
 void Pairing::retry_all() {
-  for (const auto& [ticket, offer] : offers_) {
-    if (offer.place) try_again(offer);
+  for (auto& [ticket, offer] : offers_) {
+    if (is_allowed(offer)) offer.place ? try_again(offer) : have_examined(offer);
   }
 }
 

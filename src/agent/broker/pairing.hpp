@@ -41,7 +41,7 @@ class Pairing {
   // Looks at every offer again, after a change of policy.
   void retry_all();
 
-  // Offers that the policy forbids are kept, so that they pair as soon as it changes.
+  // Offers that the policy forbids are kept unexamined, so that they pair as soon as it changes.
   [[nodiscard]] bool is_held_by_policy(SessionId session, int descriptor) const;
   // Whether the offer has been examined, and not refused.
   [[nodiscard]] bool keeps(SessionId session, int descriptor) const;

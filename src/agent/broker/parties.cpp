@@ -20,8 +20,10 @@ Party* Parties::find(SessionId session) const {
 void Parties::hear(const to_broker::Began& message, Vm& vm) {
   if (!vm.is_here()) return;
   if (parties_.empty()) local_(to_local::WatchNetworks{true});
-  vm.parties.insert(
-      (parties_[message.session] = std::make_shared<Party>(message.session, vm, message.pid, local_)).get());
+  Party& party =
+      *(parties_[message.session] = std::make_shared<Party>(message.session, vm, message.pid, local_));
+  vm.parties.insert(&party);
+  if (vm.is_kept_on_tcp(policy_)) local_(to_local::KeepOnTcp{party.session, true});
 }
 
 void Parties::hear(const to_broker::Said& message, Party& party) {
@@ -77,13 +79,15 @@ void Parties::enforce(Policy policy) {
   policy_ = std::move(policy);
   channels_.set_wide_families(policy_.wide_families);
   local_(to_local::KeepPorts{policy_.ports, policy_.first_exchange});
+  for (const auto& [session, party] : parties_)
+    local_(to_local::KeepOnTcp{session, party->vm.is_kept_on_tcp(policy_)});
   seal_forbidden();
   pairing_.retry_all();
 }
 
 void Parties::seal_forbidden() {
-  channels_.seal_if([&](const HeldChannel& link) {
-    return policy_.drained || link.vm(0).is_among(policy_.vms) || link.vm(1).is_among(policy_.vms) ||
+  channels_.forbid([this](const HeldChannel& link) {
+    return link.vm(0).is_kept_on_tcp(policy_) || link.vm(1).is_kept_on_tcp(policy_) ||
            link.carries_any_of(policy_.ports);
   });
 }

@@ -16,7 +16,8 @@ class Parties {
 
   // Seals all the VM's channels, and has its sessions hung up.
   void dismiss(Vm& vm);
-  // Seals the channels that the policy forbids, and pairs the offers that it now allows.
+  // Tells the processes, begins to seal the channels that it forbids, and pairs the offers that it now
+  // allows.
   void enforce(Policy policy);
 
   void hear(const to_broker::Began& message, Vm& vm);

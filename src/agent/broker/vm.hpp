@@ -8,6 +8,7 @@
 #include "agent/broker/blocked_sockets.hpp"
 #include "agent/broker/channel_supplier.hpp"
 #include "agent/broker/life.hpp"
+#include "agent/broker/policy.hpp"
 #include "agent/broker/recalled_sockets.hpp"
 #include "agent/broker/records.hpp"
 #include "agent/channels/crash_notice.hpp"
@@ -42,6 +43,9 @@ struct Vm {
   [[nodiscard]] std::set<std::string> aliases() const;
   // By its name or an alias.
   [[nodiscard]] bool is_among(const std::set<std::string>& names) const;
+  [[nodiscard]] bool is_kept_on_tcp(const Policy& policy) const {
+    return policy.drained || is_among(policy.vms);
+  }
   [[nodiscard]] VmRecord record() const;
   // Whoever holds the result keeps the VM's departure from being confirmed.
   std::shared_ptr<Barrier> seals_under_way();

@@ -1,6 +1,7 @@
 #include "agent/daemon/host.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/stat.h>
 
 #include <asio/post.hpp>
@@ -10,10 +11,12 @@
 #include "agent/daemon/forgotten_vms.hpp"
 #include "agent/local/crashed_channels.hpp"
 #include "agent/local/rousing.hpp"
+#include "agent/placement/idle_meter.hpp"
 #include "agent/processes/residents.hpp"
 #include "agent/reports/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "control/client.hpp"
 #include "control/places.hpp"
 #include "sockets/tickets.hpp"
 
@@ -54,6 +57,18 @@ std::string attach_tickets(const std::string& cgroup) try {
 } catch (const std::runtime_error& error) {
   log::warning("tickets_refused", {{"error", error.what()}});
   return error.what();
+}
+
+// How many of the host's cores have been idle lately, beyond the fifth that keeps its programs' queues short.
+std::function<double()> meter_of_spare_cores() {
+  cpu_set_t own{};
+  sched_getaffinity(0, sizeof own, &own);
+  return [own, meter = IdleMeter()]() mutable {
+    double spare = 0;
+    const std::vector<double>& idle = meter.measure();
+    for (size_t core = 0; core < idle.size(); ++core) spare += CPU_ISSET(core, &own) ? idle[core] - 0.2 : 0;
+    return std::max(spare, 0.0);
+  };
 }
 
 Respond responder(Server::Reply reply) {
@@ -114,6 +129,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   link_.connect(tell_broker, [this](to_local::Message message) {
     if (!machines_.stays().carry(message)) local_.hear(std::move(message));
   });
+  broker_.parties.channels().pace_seals_by(meter_of_spare_cores());
   local_.homes().set_enabled(settings_.homes);
   local_.homes().keep_off(records_.home_cores);
   broker_.parties.enforce(policy());  // recovery writes it in the mailboxes of running programs
@@ -190,13 +206,15 @@ void Host::apply_adjustments() {
 
 // It is not stored, and lapses by itself, so that no trial can leave the host on TCP.
 void Host::follow_trial(bool is_on_tcp) {
-  trial_lease_.expires_after(control::kTrialLease);
-  if (is_on_tcp) {
+  trial_lease_.cancel();
+  if (std::exchange(is_on_tcp_for_trial_, is_on_tcp) != is_on_tcp) apply_adjustments();
+  broker_.parties.channels().await_paced_seals([this] {
+    if (!is_on_tcp_for_trial_) return;
+    trial_lease_.expires_after(control::kTrialLease);
     trial_lease_.async_wait([this](std::error_code renewed) {
       if (!renewed) follow_trial(false);
     });
-  }
-  if (std::exchange(is_on_tcp_for_trial_, is_on_tcp) != is_on_tcp) apply_adjustments();
+  });
 }
 
 std::optional<int64_t> Host::budget() const {
@@ -326,9 +344,10 @@ void Host::begin(json request, const Server::Reply& reply) {
   if (command == "traffic")
     return report_traffic(std::chrono::milliseconds(request.at("ms").get<int64_t>()), false, as_result,
                           reply);
-  if (command == "drain") {
-    obey(command, request);
-    return registry_.await_all_seals([respond] { respond([] { return json::object(); }); });
+  if (control::waits_for_seals(request)) {
+    const auto answer = [respond, result = obey(command, request)] { respond([&] { return result; }); };
+    return broker_.parties.channels().await_paced_seals(
+        [=, this] { command == "drain" ? registry_.await_all_seals(answer) : answer(); });
   }
   if (command != "status") return reply(answer_with([&] { return obey(command, request); }));
   const auto answer = [=, this] { report_status(as_result, reply); };

@@ -55,6 +55,7 @@ class Local : Session::Handler {
   void act(to_local::Examine& message, Site& site);
   void act(to_local::Arrival& message);
   void act(to_local::KeepPorts& message);
+  static void act(to_local::KeepOnTcp& message, Session& session);
   void act(to_local::Tell& message, Session& session);
   static void act(to_local::Notify& message, Session& session);
   void act(to_local::HangUp& message, Session& session);
@@ -99,8 +100,7 @@ class Local : Session::Handler {
   std::map<std::pair<const Site*, pid_t>, Session*> absent_;           // some of those
   std::set<const Session*> told_of_far_;                               // likewise
   std::unordered_multimap<uint64_t, std::shared_ptr<Pager>> sealing_;  // by channel, until EndSeal
-  std::set<uint16_t> tcp_ports_{sockets::Conntrack::kHelpersPorts.begin(),
-                                sockets::Conntrack::kHelpersPorts.end()};
+  std::set<uint16_t> tcp_ports_;                                       // the operator's
   bool keeps_first_exchange_ = false;
   uint64_t numbers_ = 0;  // of sessions
 };

@@ -21,6 +21,12 @@ uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t>
   return uncounted < kGarbage ? uncounted : 0;
 }
 
+// Its sockets seek slots again, as they do when their peers arrive.
+void end_held_back_offers(wire::Mailbox& mailbox) {
+  for (auto& word : mailbox.arrivals) word.store(UINT64_MAX);
+  mailbox.notices.fetch_or(wire::Mailbox::kArrivals);
+}
+
 }  // namespace
 
 bool is_bell(int descriptor) {
@@ -29,6 +35,18 @@ bool is_bell(int descriptor) {
 
 void note_network_change(wire::Mailbox& mailbox, std::chrono::steady_clock::time_point time) {
   mailbox.network_changed_at.store(time.time_since_epoch() / std::chrono::nanoseconds(1));
+}
+
+void keep_on_tcp(wire::Mailbox& mailbox, bool is_kept) {
+  if (mailbox.is_kept_on_tcp.exchange(is_kept ? 1 : 0) != 0 && !is_kept) end_held_back_offers(mailbox);
+}
+
+void keep_ports_on_tcp(wire::Mailbox& mailbox, std::set<uint16_t> ports) {
+  const bool has_any = !ports.empty();
+  const bool has_refused = mailbox.refuses_ports.exchange(0) != 0;
+  ports.insert(wire::kHelpersPorts.begin(), wire::kHelpersPorts.end());
+  if (mailbox.tcp_ports.assign(ports) && has_any) mailbox.refuses_ports.store(1);
+  if (has_refused) end_held_back_offers(mailbox);
 }
 
 void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <vector>
 
 #include "agent/channels/waking.hpp"
@@ -13,6 +14,10 @@ namespace nearwire::agent {
 bool is_bell(int descriptor);
 
 void note_network_change(wire::Mailbox& mailbox, std::chrono::steady_clock::time_point time);
+
+// The operator's switches. The guest hears when one ends.
+void keep_on_tcp(wire::Mailbox& mailbox, bool is_kept);
+void keep_ports_on_tcp(wire::Mailbox& mailbox, std::set<uint16_t> ports);
 
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
 void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);

@@ -75,7 +75,8 @@ Session& Local::begin_session(Site& site, Session::Greeting greeting) {
   session->mailbox().agent_features.store(wire::Mailbox::kAgentFeatures);
   session->mailbox().seconds_to_leave.store(0);
   session->mailbox().mapless_at.store(0);  // it may be of another machine
-  session->mailbox().tcp_ports.assign(tcp_ports_);
+  keep_ports_on_tcp(session->mailbox(), tcp_ports_);
+  keep_on_tcp(session->mailbox(), false);
   session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
   note_network_change(session->mailbox(), session->network_changed);  // likewise
   session->has_unknown_peers = may_have_channels;
@@ -249,13 +250,16 @@ void Local::act(to_local::Arrival& message) {
 }
 
 void Local::act(to_local::KeepPorts& message) {
-  message.ports.insert(sockets::Conntrack::kHelpersPorts.begin(), sockets::Conntrack::kHelpersPorts.end());
   keeps_first_exchange_ = message.first_exchange;
   for (const auto& [id, session] : sessions_)
     session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
   if (std::exchange(tcp_ports_, message.ports) == message.ports) return;
-  for (const auto& [id, session] : sessions_) session->mailbox().tcp_ports.assign(tcp_ports_);
+  for (const auto& [id, session] : sessions_) keep_ports_on_tcp(session->mailbox(), tcp_ports_);
   broker_(to_broker::PortsKept{});
+}
+
+void Local::act(to_local::KeepOnTcp& message, Session& session) {
+  keep_on_tcp(session.mailbox(), message.is_kept);
 }
 
 void Local::act(to_local::Tell& message, Session& session) {

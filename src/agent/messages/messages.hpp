@@ -115,6 +115,11 @@ struct Notify {
   uint32_t notices;  // of wire::Mailbox
   bool wakes;
 };
+// By the operator's switch for its VM or the whole host. A new session is not.
+struct KeepOnTcp {
+  SessionId session;
+  bool is_kept;
+};
 struct HangUp {
   SessionId session;
 };
@@ -163,7 +168,7 @@ struct EndSeal {
 
 using Message = std::variant<AddVm, DropVm, TakeDoor, OpenDoor, ShutDoor, Dismiss, SealOrphans, Recover,
                              AskFirewalls, Arrival, Examine, Tell, Notify, HangUp, Recall, Wake, Probe, Widen,
-                             BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks, KeepPorts>;
+                             BeginSeal, EndSeal, ExpectUnmetGuests, WatchNetworks, KeepPorts, KeepOnTcp>;
 using Line = std::function<void(Message)>;
 
 }  // namespace to_local

@@ -39,6 +39,7 @@ Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
   size_t records_left = 4 * control::kMostListedConnections;
   const Policy& policy = parties_.policy();
   const bool has_switches = policy.drained || !policy.vms.empty() || !policy.ports.empty();
+  const bool is_kept = vm.is_kept_on_tcp(policy);
   for (const auto& session : local_.site(vm.id).sessions) {
     const uint32_t records = std::min<size_t>(session->mailbox().socket_limit.load(), records_left);
     records_left -= records;
@@ -50,7 +51,10 @@ Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
       // Or a lasting cause would give way to "pairing" at each new offer.
       if (reason == Reason::kOffered)
         reason = record.reason(!parties_.pairing().keeps(session->id(), descriptor));
-      if (has_switches && parties_.pairing().is_held_by_policy(session->id(), descriptor))
+      const bool would_ask =
+          reason == Reason::kLittleTraffic || reason == Reason::kOffered || reason == Reason::kBudget;
+      if ((is_kept && would_ask) ||
+          (has_switches && parties_.pairing().is_held_by_policy(session->id(), descriptor)))
         reason = Reason::kPolicy;
       const Account account{session->process().pid(),
                             descriptor,
@@ -242,8 +246,7 @@ Explanation Explainer::explain_tcp(const Vm& vm, const sockets::Traffic::Connect
   const sockets::Flow& flow = connection.translated;
   const Vm* peer = owner_of(flow.remote.address, vm.spec.tenant);
   if (peer != nullptr && peer->is_away()) return {Cause::kMigrating, true};
-  const bool is_switched = policy.drained || vm.is_among(policy.vms) ||
-                           (peer != nullptr && peer->is_among(policy.vms)) ||
+  const bool is_switched = vm.is_kept_on_tcp(policy) || (peer != nullptr && peer->is_kept_on_tcp(policy)) ||
                            policy.ports.contains(flow.local.port) || policy.ports.contains(flow.remote.port);
   return {is_switched ? Cause::kPolicy : Cause::kLittleTraffic};
 }

@@ -84,7 +84,7 @@ void read_messages() {
     if (message->type == wire::Type::kGrant) listen_for_seals(), accept_channel(message->grant.peers_name);
     if (message->type == wire::Type::kIntroduction)
       std::ranges::for_each(message->introduction.names, accept_channel);
-    if (message->type == wire::Type::kDecline) accept_decline(message->decline.name);
+    if (message->type == wire::Type::kDecline) accept_decline(message->decline);
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
     if (message->type == wire::Type::kFar && message->far.address_hash != 0)

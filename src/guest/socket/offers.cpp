@@ -131,10 +131,16 @@ bool is_nonblocking(const Socket& socket) {
   return (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
 }
 
+// Its connections still get tickets, with which they return cheaply.
+bool is_kept_on_tcp() {
+  return mailbox->is_kept_on_tcp.load() != 0 && has_agent();
+}
+
 bool wants_slot(const Socket& socket) {
   const State state = socket.state.load();
   return (state == State::kFresh || state == State::kOffered) && process_barrier() == Reason::kNone &&
-         socket.descriptor >= 0 && !(has_foreign_epoll_set.load() && socket.holders.may_be_shared());
+         !is_kept_on_tcp() && socket.descriptor >= 0 &&
+         !(has_foreign_epoll_set.load() && socket.holders.may_be_shared());
 }
 
 bool must_get_busier(const Socket& socket) {
@@ -185,9 +191,28 @@ void hurry_if_busy(Offering& offering, size_t bytes) {
   if (std::bit_width(offering.tcp_bytes / kBytesPerPoint) > std::bit_width(before)) offering.retry_at = 0;
 }
 
+// To the socket it is all one whether the agent keeps its offer, or the guest does.
+void hold_back_offer(Socket& socket) {
+  socket.offering.token = 0;
+  advance(socket, Event::kOffer);
+}
+
+bool has_refused_port(const Socket& socket, const wire::Endpoint& remote) {
+  const auto is_refused = [](uint16_t port) {
+    return mailbox->tcp_ports.has_any_of({port}) && std::ranges::count(wire::kHelpersPorts, port) == 0;
+  };
+  wire::Endpoint local{};
+  return mailbox->refuses_ports.load() != 0 && read_endpoint(SYS_getsockname, socket.descriptor, local) &&
+         (is_refused(local.port) || is_refused(remote.port));
+}
+
 void offer(Socket& socket) {
   wire::Offer message{};
   if (!begin_session() || !read_endpoint(SYS_getpeername, socket.descriptor, message.remote)) return;
+  if (has_refused_port(socket, message.remote)) {
+    hold_back_offer(socket);
+    return record_of(socket).set_reason(Reason::kPolicy);
+  }
   if (tcp_info info{}; mailbox->keeps_first_exchange.load() != 0 &&
                        get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
                        is_in_first_exchange(info.tcpi_bytes_sent, info.tcpi_bytes_received))
@@ -195,12 +220,7 @@ void offer(Socket& socket) {
   ask_for_ticket(socket.descriptor, wire::Question::kWithdraw);
   socket.offering.is_old = true;
   socket.offering.peer_hash = wire::hash_of_address(message.remote.address);
-  // To the socket it is all one whether the agent keeps its offer, or the guest does.
-  if (is_far(socket.offering.peer_hash)) {
-    socket.offering.token = 0;
-    advance(socket, Event::kOffer);
-    return;
-  }
+  if (is_far(socket.offering.peer_hash)) return hold_back_offer(socket);
   if (is_rerouted(socket)) return bar_from_rings(socket, Reason::kRerouted);
   const Census census = socket.holders.census(socket.descriptor);
   if (census == Census::kBeyondProof) return bar_from_rings(socket, Reason::kShared);
@@ -253,8 +273,8 @@ void seek_slot(Socket& socket) {
   if (!is_worth_agent) return;
   if (offering.needs_agent) return offer(socket);
   begin_session();  // in which the reason is seen
-  outcome == Claim::kShared ? back_off(socket, Reason::kForked)
-                            : record_of(socket).set_reason(Reason::kOffered);
+  if (outcome == Claim::kShared) return back_off(socket, Reason::kForked);
+  if (record_of(socket).reason() != Reason::kBudget) record_of(socket).set_reason(Reason::kOffered);
 }
 
 // NEARWIRE_EAGER pairs two sockets of one process, whose thread may never come to the other one.
@@ -471,10 +491,13 @@ void accept_channel(uint64_t name) {
   }
 }
 
-void accept_decline(uint64_t name) {
-  note_declined(name);
+// With a reason it counts as no answer, so the process asks ever less often.
+void accept_decline(const wire::Decline& message) {
+  const bool invites_offers = message.reason == 0 || eager;
+  if (invites_offers) note_declined(message.name);
   for (Socket& socket : sockets) {
-    if (socket.offering.peer == name && socket.is(State::kFresh)) seek_again(socket);
+    if (socket.offering.peer != message.name || !socket.is(State::kFresh)) continue;
+    invites_offers ? seek_again(socket) : record_of(socket).set_reason(static_cast<Reason>(message.reason));
   }
 }
 

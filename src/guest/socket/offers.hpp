@@ -50,7 +50,7 @@ void offer_eagerly(Socket& socket, int flags);
 
 // The process of that name has met this one, or will not. 0 is nobody's.
 void accept_channel(uint64_t name);
-void accept_decline(uint64_t name);
+void accept_decline(const wire::Decline& message);
 void accept_slot(const wire::Attach& message);
 void accept_refusal(const wire::Refuse& message);
 // The offers made so far are lost, and will be made again.

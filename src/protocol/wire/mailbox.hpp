@@ -141,6 +141,10 @@ struct Mailbox {
   Atomic<uint64_t> network_changed_at;    // the host's, its own or a peer's. Like nearwire_ticket::dialled_at
   Atomic<uint32_t> busy_from;  // if not 0, the process needs so much traffic (guest/link/meeting.hpp)
 
+  // The agent's, so that a guest does not ask for what the operator's switches forbid.
+  Atomic<uint32_t> is_kept_on_tcp;
+  Atomic<uint32_t> refuses_ports;  // all of `tcp_ports` but kHelpersPorts. Not if the ranges are too many
+
   // A tap's reader sets these before its notice: the first values of Tap::port and Tap::filled.
   Atomic<uint32_t> tap_port;
   Atomic<uint32_t> tap_filled;

@@ -140,10 +140,10 @@ struct Meet {
   uint64_t netns;  // of the other socket
 };
 
-// The guest offers its connections with that process for a while.
+// The guest offers its connections with that process for a while, unless there is a reason.
 struct Decline {
   Type type = Type::kDecline;
-  uint32_t unused = 0;
+  uint32_t reason = 0;  // a Reason for which offers would be refused too
   uint64_t name;
 };
 

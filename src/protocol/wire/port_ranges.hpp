@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <initializer_list>
 
@@ -9,22 +10,28 @@
 
 namespace nearwire::wire {
 
+// Those of conntrack's helpers for FTP, H.323, PPTP, SIP, SANE and IRC.
+inline constexpr std::array<uint16_t, 6> kHelpersPorts{21, 1720, 1723, 5060, 6566, 6667};
+
 class PortRanges {
  public:
-  // `ports` are in order. If they make too many ranges, the last takes in all that are left.
+  // `ports` are in order. If they make too many ranges, the last takes in all that are left, and it is false.
   template <typename Ports>
-  void assign(const Ports& ports) {
+  bool assign(const Ports& ports) {
     uint32_t next[kMost] = {};
     uint32_t count = 0;
+    bool is_exact = true;
     for (const uint32_t port : ports) {
-      const bool is_apart = count == 0 || (port > last_of(next[count - 1]) + 1 && count < kMost);
-      if (is_apart) next[count++] = port << 16;
+      const bool is_apart = count == 0 || port > last_of(next[count - 1]) + 1;
+      is_exact &= !is_apart || count < kMost;
+      if (is_apart && count < kMost) next[count++] = port << 16;
       next[count - 1] = first_of(next[count - 1]) << 16 | port;
     }
     // A reader must not miss a range that only changes its place.
     changes_.store(changes_.load() | 1);
     for (uint32_t index = 0; index < kMost; ++index) ranges_[index].store(next[index]);
     changes_.fetch_add(1);
+    return is_exact;
   }
 
   // Also true while they change.
