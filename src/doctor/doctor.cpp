@@ -50,7 +50,6 @@ std::string check_privileges() {
   base::check(syscall(SYS_capget, &header, held.data()), "cannot read this process's capabilities");
   std::vector<const char*> missing;
   for (const auto& [number, name] : {std::pair{CAP_NET_ADMIN, "CAP_NET_ADMIN"},
-                                     {CAP_NET_BROADCAST, "CAP_NET_BROADCAST"},
                                      {CAP_NET_RAW, "CAP_NET_RAW"},
                                      {CAP_SYS_ADMIN, "CAP_SYS_ADMIN"},
                                      {CAP_SYS_PTRACE, "CAP_SYS_PTRACE"},

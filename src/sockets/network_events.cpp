@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <linux/filter.h>
-#include <linux/net_namespace.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
@@ -10,18 +9,13 @@
 
 #include <array>
 #include <cerrno>
-#include <cstring>
 
-#include "base/netns.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
 namespace {
 
 void subscribe(const Netlink& netlink, std::initializer_list<int> groups) {
-  const int on = 1;
-  base::check(setsockopt(netlink.descriptor(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on),
-              "cannot hear of changes in other network namespaces, which needs CAP_NET_BROADCAST");
   for (const int group : groups) set_option(netlink.descriptor(), SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, group);
 }
 
@@ -59,30 +53,22 @@ bool is_for_own_link(const nlmsghdr& event, int size) {
   return is_local;
 }
 
-void read_events(const Netlink& netlink, int own_id, NetworkEvents::News& news) {
+// Lost events count as a change.
+bool read_events(const Netlink& netlink) {
   constexpr int kMostEvents = 1024;  // more than the socket holds
+  bool has_changed = false;
   for (int count = 0; count < kMostEvents; ++count) {
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
     alignas(nlmsghdr) std::array<char, 256> event{};
-    iovec start{event.data(), event.size()};
-    msghdr message{nullptr, 0, &start, 1, control.data(), control.size(), 0};
-    const ssize_t size = recvmsg(netlink.descriptor(), &message, MSG_DONTWAIT);
-    if (size < 0) {
-      if (errno == EAGAIN) return;
-      news.is_partial = true;
-      continue;
-    }
-    if (is_for_own_link(*reinterpret_cast<const nlmsghdr*>(event.data()), static_cast<int>(size))) continue;
-    int id = own_id;
-    if (const cmsghdr* origin = CMSG_FIRSTHDR(&message)) std::memcpy(&id, CMSG_DATA(origin), sizeof id);
-    news.namespaces.insert(id);
+    const auto size = static_cast<int>(recv(netlink.descriptor(), event.data(), event.size(), MSG_DONTWAIT));
+    if (size < 0 && errno == EAGAIN) return has_changed;
+    has_changed |= size < 0 || !is_for_own_link(*reinterpret_cast<const nlmsghdr*>(event.data()), size);
   }
-  news.is_partial = true;
+  return true;
 }
 
 }  // namespace
 
-NetworkEvents::NetworkEvents() : own_id_(follow(base::current_netns().get())) {
+NetworkEvents::NetworkEvents() {
   subscribe(routing_, {RTNLGRP_LINK, RTNLGRP_BRVLAN, RTNLGRP_TC, RTNLGRP_NEXTHOP, RTNLGRP_IPV4_ROUTE,
                        RTNLGRP_IPV4_RULE, RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV6_RULE,
                        RTNLGRP_IPV6_NETCONF});  // an address comes and goes with a route
@@ -90,34 +76,9 @@ NetworkEvents::NetworkEvents() : own_id_(follow(base::current_netns().get())) {
   subscribe(netfilter_, {NFNLGRP_NFTABLES, NFNLGRP_CONNTRACK_DESTROY});
 }
 
-int NetworkEvents::follow(int netns) {
-  int id = NETNSA_NSID_NOT_ASSIGNED;
-  const auto note_id = [](const nlattr* attribute, void* found) {
-    if (mnl_attr_get_type(attribute) == NETNSA_NSID)
-      *static_cast<int*>(found) = static_cast<int>(mnl_attr_get_u32(attribute));
-    return MNL_CB_OK;
-  };
-  for (const uint16_t type : {RTM_NEWNSID, RTM_GETNSID}) {
-    alignas(nlmsghdr) std::array<char, 64> buffer{};
-    nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
-    request->nlmsg_type = type;
-    request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-    mnl_nlmsg_put_extra_header(request, sizeof(rtgenmsg));
-    mnl_attr_put_u32(request, NETNSA_FD, netns);
-    if (type == RTM_NEWNSID) mnl_attr_put_u32(request, NETNSA_NSID, id);  // the kernel chooses
-    const int error = requests_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
-      mnl_attr_parse(&answer, sizeof(rtgenmsg), note_id, &id);
-    });
-    if (error != 0 && error != EEXIST)
-      throw std::system_error(error, std::generic_category(), "cannot give a network namespace an id");
-  }
-  return id;
-}
-
-NetworkEvents::News NetworkEvents::take() {
-  News news;
-  for (const Netlink* each : {&routing_, &netfilter_}) read_events(*each, own_id_, news);
-  return news;
+bool NetworkEvents::take() {
+  const bool has_routing_changed = read_events(routing_);
+  return read_events(netfilter_) || has_routing_changed;
 }
 
 }  // namespace nearwire::sockets

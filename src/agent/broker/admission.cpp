@@ -20,8 +20,8 @@ using sockets::Address;
 
 constexpr size_t kMostAddresses = 256;
 // The agent's descriptors for each VM: its namespace, its listener, and the netlink sockets that pairing, the
-// meter and crash detection open in it.
-constexpr int kOwnDescriptors = 12;
+// meter, the watch for changes and crash detection open in it.
+constexpr int kOwnDescriptors = 14;
 
 uint64_t new_incarnation() {
   using namespace std::chrono;

@@ -1,12 +1,13 @@
 #include "agent/local/network_watch.hpp"
 
-#include <fcntl.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
 #include <atomic>
 
 #include "agent/common/scheduling.hpp"
 #include "agent/local/session.hpp"
+#include "base/error.hpp"
 #include "base/log.hpp"
 #include "sockets/helper_rules.hpp"
 #include "sockets/legacy_rules.hpp"
@@ -19,6 +20,7 @@ using to_broker::NetworkChanged;
 // Legacy rules give no events.
 constexpr Clock::duration kBetweenLooks = std::chrono::milliseconds(200);
 constexpr Clock::duration kFirstRest = std::chrono::milliseconds(1);
+constexpr VmId kHost{};  // no VM has that number
 
 void note_change(Session& session, Clock::time_point time) {
   if (time > session.network_changed) note_network_change(session.mailbox(), session.network_changed = time);
@@ -71,15 +73,44 @@ struct NetworkWatch::Comparison {
   std::atomic<bool> is_under_way = false;
 };
 
+NetworkWatch::NetworkWatch(asio::io_context& loop, const Sites& sites, const to_broker::Line& broker)
+    : sites_(sites),
+      broker_(broker),
+      timer_(loop),
+      ear_(loop, base::check(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
+      rest_timer_(loop) {
+  poll(hosts_events_, EPOLL_CTL_ADD, kHost);
+}
+
+void NetworkWatch::poll(const sockets::NetworkEvents& events, int operation, VmId vm) {
+  epoll_event event{EPOLLIN, {.u64 = static_cast<uint64_t>(vm)}};
+  for (const int descriptor : events.descriptors())
+    base::check(epoll_ctl(ear_.native_handle(), operation, descriptor, &event), "cannot poll for events");
+}
+
+// Until this succeeds, each look counts as a change.
+void NetworkWatch::follow(const Site& site) try {
+  std::unique_ptr<sockets::NetworkEvents>& followed = vms_events_[site.id];
+  auto events =
+      base::in_netns(site.netns->descriptor.get(), [] { return std::make_unique<sockets::NetworkEvents>(); });
+  poll(*events, EPOLL_CTL_ADD, site.id);
+  followed = std::move(events);
+} catch (const std::runtime_error& error) {
+  log::debug("network_not_watched", {{"vm", site.name}, {"error", error.what()}});
+}
+
 // Nobody has watched it so far.
 void NetworkWatch::add(const Site& site) {
   hear_events();
-  ids_[site.id] = events_.follow(site.netns->descriptor.get());
+  follow(site);
   changes_[site.netns->cookie] = Clock::now();
 }
 
 void NetworkWatch::remove(VmId vm) {
-  ids_.erase(vm);
+  if (auto ended = vms_events_.extract(vm); ended && ended.mapped()) {
+    poll(*ended.mapped(), EPOLL_CTL_DEL, vm);
+    comparing_.add([last = std::move(ended.mapped())] {});
+  }
   stop_comparing(vm);
   if (!sites_.contains(vm)) return;
   const uint64_t netns = sites_.at(vm)->netns->cookie;
@@ -109,11 +140,11 @@ void NetworkWatch::set_watching(bool is_wanted) {
   if (!is_wanted) {
     timer_.cancel();
     rest_timer_.cancel();
-    ears_.clear();
+    ear_.cancel();
     return comparing_.add([host = std::exchange(of_host_, nullptr), vms = std::exchange(of_vms_, {})] {});
   }
+  take_events();
   of_host_ = std::make_shared<Comparison>(hosts_netns_);
-  events_.take();
   rest_ = kFirstRest;
   looked_at_.fill(__builtin_ia32_rdtsc());
   look_soon();
@@ -127,22 +158,16 @@ void NetworkWatch::look_soon() {
   });
 }
 
-// Each ear is given up after one event, and the rest doubles while they keep coming.
+// The rest doubles while events keep coming.
 void NetworkWatch::listen() {
-  for (const int descriptor : events_.descriptors()) {
-    asio::posix::stream_descriptor& ear = ears_.emplace_back(timer_.get_executor());
-    std::error_code failure;  // the looks then hear the events
-    ear.assign(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), failure);
-    ear.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code cancelled) {
-      if (cancelled || ears_.empty()) return;
-      ears_.clear();
-      hear_events();
-      rest_timer_.expires_after(std::exchange(rest_, std::min(2 * rest_, kBetweenLooks)));
-      rest_timer_.async_wait([this](std::error_code stopped) {
-        if (!stopped && of_host_ && ears_.empty()) listen();
-      });
+  ear_.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code cancelled) {
+    if (cancelled || !of_host_) return;
+    hear_events();
+    rest_timer_.expires_after(std::exchange(rest_, std::min(2 * rest_, kBetweenLooks)));
+    rest_timer_.async_wait([this](std::error_code stopped) {
+      if (!stopped && of_host_) ear_.cancel(), listen();
     });
-  }
+  });
 }
 
 // The broker tells the sockets that have slots by now.
@@ -167,23 +192,28 @@ void NetworkWatch::tell_of(to_broker::NetworkChanged change) {
   broker_(change);
 }
 
+std::set<VmId> NetworkWatch::take_events() {
+  std::vector<epoll_event> ready(2 * (vms_events_.size() + 1));
+  ready.resize(std::max(epoll_wait(ear_.native_handle(), ready.data(), std::ssize(ready), 0), 0));
+  std::set<VmId> changed;
+  for (const epoll_event& event : ready) {
+    const VmId vm{event.data.u64};
+    if ((vm == kHost ? hosts_events_ : *vms_events_.at(vm)).take()) changed.insert(vm);
+  }
+  return changed;
+}
+
 void NetworkWatch::hear_events() {
   if (!of_host_) return;
-  const sockets::NetworkEvents::News news = events_.take();
-  if (!news.is_partial && news.namespaces.empty()) return;
-  has_heard_ = true;
-  const auto has_news = [&](int id, Comparison* comparison) {
-    const bool is_named = news.namespaces.contains(id);
-    if (comparison != nullptr && (is_named || news.is_partial))
+  for (const VmId vm : take_events()) {
+    has_heard_ = true;
+    const auto own = of_vms_.find(vm);
+    if (Comparison* const comparison = vm == kHost            ? of_host_.get()
+                                       : own != of_vms_.end() ? own->second.get()
+                                                              : nullptr)
       comparison->has_news = comparison->needs_search = true;
-    return is_named;
-  };
-  if (has_news(events_.own_id(), of_host_.get()) || news.is_partial)
-    tell_of(to_broker::HostsNetworkChanged{looked_at_.back()});
-  for (const auto& [vm, id] : ids_) {
-    const auto comparison = of_vms_.find(vm);
-    if (has_news(id, comparison != of_vms_.end() ? comparison->second.get() : nullptr))
-      tell_of(NetworkChanged{vm, looked_at_.back()});
+    vm == kHost ? tell_of(to_broker::HostsNetworkChanged{looked_at_.back()})
+                : tell_of(NetworkChanged{vm, looked_at_.back()});
   }
 }
 
@@ -211,8 +241,9 @@ void NetworkWatch::look() {
   looked_at_.front() = __builtin_ia32_rdtsc();
   const bool has_legacy = sockets::LegacyRules::may_exist();
   compare(of_host_, has_legacy, to_broker::HostsNetworkChanged{}, to_broker::HostsHelpersFound{});
-  for (const auto& [vm, id] : ids_) {
+  for (const auto& [vm, events] : vms_events_) {
     const Site& site = *sites_.at(vm);
+    if (!events) follow(site), tell_of(NetworkChanged{vm, looked_at_.back()});
     if (site.sessions.empty()) {
       stop_comparing(vm);
       continue;

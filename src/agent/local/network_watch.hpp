@@ -4,7 +4,6 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
-#include <list>
 
 #include "agent/common/scheduling.hpp"
 #include "agent/local/site.hpp"
@@ -17,8 +16,7 @@ class NetworkWatch {
  public:
   using Sites = std::map<VmId, std::unique_ptr<Site>>;
 
-  NetworkWatch(asio::io_context& loop, const Sites& sites, const to_broker::Line& broker)
-      : sites_(sites), broker_(broker), timer_(loop), rest_timer_(loop) {}
+  NetworkWatch(asio::io_context& loop, const Sites& sites, const to_broker::Line& broker);
 
   void add(const Site& site);
   void remove(VmId vm);
@@ -33,7 +31,11 @@ class NetworkWatch {
  private:
   struct Comparison;
 
+  void poll(const sockets::NetworkEvents& events, int operation, VmId vm);
+  void follow(const Site& site);
   void stop_comparing(VmId vm);
+  // The namespaces that have changed.
+  std::set<VmId> take_events();
   void look_soon();
   void look();
   void listen();
@@ -47,12 +49,12 @@ class NetworkWatch {
   const to_broker::Line& broker_;
   asio::steady_timer timer_;
   std::array<uint64_t, 4> looked_at_{};  // the time-stamp counter at the last looks, the latest first
-  sockets::NetworkEvents events_;
-  std::list<asio::posix::stream_descriptor> ears_;  // for those
+  sockets::NetworkEvents hosts_events_;
+  std::map<VmId, std::unique_ptr<sockets::NetworkEvents>> vms_events_;  // null where that has failed
+  asio::posix::stream_descriptor ear_;                                  // an epoll set of them all
   asio::steady_timer rest_timer_;
   Clock::duration rest_{};
   bool has_heard_ = false;                              // since the last look
-  std::map<VmId, int> ids_;                             // in `events_`
   std::map<uint64_t, Clock::time_point> changes_;       // the last of each VM, by its namespace's cookie
   std::map<VmId, std::shared_ptr<Comparison>> of_vms_;  // those with sessions
   std::shared_ptr<Comparison> of_host_;                 // null unless it is watching
