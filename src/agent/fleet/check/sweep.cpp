@@ -19,6 +19,9 @@ constexpr size_t kPleasForOne = 2;
 // Challenges go on until the socket hears its peer or is reset. The first few come at the socket's own pace.
 constexpr int kEagerChallenges = 20;
 constexpr int kLazyChallenges = 80;
+// While nothing answers at a doubted address, so many sockets at most are challenged or queried in a sweep.
+// Asking all of a large VM's would take so long that every question was stale before it could count.
+constexpr size_t kMostIntoSilence = 1024;
 // A review asks about all of a VM's sockets at once, and repeats none before all could have been answered.
 constexpr std::chrono::microseconds kToAnswerQuery{50};
 
@@ -490,6 +493,9 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
   bool in_doubt = false;
   bool is_at_stake = false;
   if (hearing.heard < hearing.listing.began - kSocketRest) open.unheard = hearing.now;
+  const bool is_silent = hearing.ruling.presumption != Presumption::kNone &&
+                         hearing.heard + hearing.listing.lag < hearing.listing.began - kSocketRest;
+  size_t asks_left = is_silent ? kMostIntoSilence : SIZE_MAX;
   for (const ListedSocket* socket : hearing.sockets) {
     const bool is_missed = open.queries.finding(socket->cookie).misses > 0 && !socket->finished;
     if (is_missed && (hearing.ruling.reset_before != kNever || hearing.predates_change(*socket))) {
@@ -502,7 +508,9 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
       orders.resets.push_back(socket);
       continue;
     }
+    if (asks_left == 0) continue;
     const bool is_queried = query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
+    if (is_queried || verdict == SocketVerdict::kChallenge) --asks_left;
     if (verdict != SocketVerdict::kChallenge) continue;
     in_doubt = true;
     // The reply may be slow, and a miss counts only from when the address has answered.
