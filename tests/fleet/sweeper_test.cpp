@@ -352,6 +352,29 @@ TEST(Ipvs, ItsTableGivesEachConnectionsBackend) {
   EXPECT_TRUE(sockets::parse_ipvs_connections(table) == expected);
 }
 
+// Asking all the sockets took over a second, after which each sweep found its own questions stale.
+TEST(SweepPlanners, ALargeVmsOpenChallengesDoNotHoldUpTheVerdict) {
+  constexpr std::chrono::microseconds kToAsk{12};
+  SocketListing listing{.began = 10s, .lag = 300ms, .sockets = {}, .ping_answers = {}};
+  for (uint64_t cookie = 1; cookie <= 120'000; ++cookie)
+    listing.sockets.push_back({.flow = {}, .cookie = cookie, .peer = kLoopback, .heard = 1s});
+  const auto consult = [](const Address&, Time) {
+    return Ruling{
+        .challenge_before = 2s, .presumption = Presumption::kLost, .doubted_from = 9s, .has_agent = true};
+  };
+  SweepPlanner planner;
+  planner.suspect(kLoopback, listing.began);
+  size_t reset = 0;
+  while (reset == 0 && listing.began < 11s) {
+    const Time now = listing.began + listing.lag;
+    const SweepOrders orders = planner.sweep(planner.due(listing.began), listing, consult, now);
+    const auto asked = std::ssize(orders.challenges) + std::ssize(orders.queries);
+    listing.began = std::max(now + duration_cast<Time>(kToAsk * asked), planner.next_sweep());
+    reset = orders.resets.size();
+  }
+  EXPECT_EQ(reset, listing.sockets.size());
+}
+
 TEST(Review, RepeatsNoQueryBeforeAllCouldHaveBeenAnswered) {
   constexpr size_t kSockets = 100'000;
   constexpr Time kBegan = 1000s;
@@ -371,6 +394,7 @@ TEST(Review, RepeatsNoQueryBeforeAllCouldHaveBeenAnswered) {
   };
   EXPECT_EQ(queries_until(kBegan + 3s), kSockets);
   EXPECT_EQ(queries_until(kBegan + 6s), kSockets) << "a lost one is still repeated";
+  EXPECT_EQ(queries_until(kBegan + 30s), kSockets) << "ever more slowly, since the peer may be behind";
 }
 
 }  // namespace

@@ -4,7 +4,8 @@
 // socket all the same, and asking it puts no packet on the connection.
 #pragma once
 
-#include <map>
+#include <algorithm>
+#include <unordered_map>
 
 #include "agent/fleet/record.hpp"
 
@@ -25,7 +26,8 @@ class Queries {
     Time disclaimed = kNever;
   };
 
-  // Whether to ask about the socket now. The first query is put off until `first`, and a repeat by `slack`.
+  // Whether to ask about the socket now. The first query is put off until `first`, and a repeat by `slack`,
+  // which doubles with each.
   bool try_to_ask(uint64_t cookie, Time first, Time now, Time slack = {});
   // When `try_to_ask` will next agree.
   [[nodiscard]] Time next_try(uint64_t cookie, Time slack = {}) const {
@@ -44,10 +46,12 @@ class Queries {
     int unanswered = 0;
     Finding finding{};
 
-    [[nodiscard]] Time due_with(Time slack) const { return unanswered > 0 ? due + slack : due; }
+    [[nodiscard]] Time due_with(Time slack) const {
+      return unanswered > 0 ? due + slack * (1 << std::min(unanswered - 1, 3)) : due;
+    }
   };
 
-  std::map<uint64_t, Entry> entries_;  // by cookie
+  std::unordered_map<uint64_t, Entry> entries_;  // by cookie
 };
 
 }  // namespace nearwire::fleet

@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "agent/fleet/transport.hpp"
@@ -18,6 +20,16 @@ bool is_same_file(int one, int other) {
   std::array<struct stat, 2> files{};
   base::check(fstat(one, &files.at(0)) | fstat(other, &files.at(1)), "cannot compare two namespaces");
   return files[0].st_ino == files[1].st_ino;
+}
+
+// A VM that is behind finds repeats among its queries, and answering each would put it further behind.
+std::vector<SocketQuery> latest_of(std::vector<SocketQuery> queries) {
+  const auto name = [](const SocketQuery& query) { return std::tie(query.cookie, query.flow, query.host); };
+  std::ranges::sort(queries, [&](const SocketQuery& one, const SocketQuery& other) {
+    return name(one) != name(other) ? name(one) < name(other) : one.asked > other.asked;
+  });
+  queries.erase(std::ranges::unique(queries, {}, name).begin(), queries.end());
+  return queries;
 }
 
 }  // namespace
@@ -84,7 +96,7 @@ Time VmCheck::check_connections() {
   const SocketTable& table = territory_.table();
   if (table.took_detour() && !table.is_jammed()) planner_.suspect_all(steady_now());
   if (planner_.next_sweep() <= steady_now()) sweep();
-  context_->pass_on(name_, tenant_, territory_.replies_to(std::exchange(asked_, {})));
+  context_->pass_on(name_, tenant_, territory_.replies_to(latest_of(std::exchange(asked_, {}))));
   if (planner_.next_sweep() == kForever) territory_.rest();
   retry_delay_ = kHeartbeat;
   return std::min(planner_.next_sweep(), table.took_detour() ? steady_now() + kHeartbeat : kForever);
