@@ -55,7 +55,7 @@ class Local : Session::Handler {
   void act(to_local::Examine& message, Site& site);
   void act(to_local::Arrival& message);
   void act(to_local::KeepPorts& message);
-  static void act(to_local::KeepOnTcp& message, Session& session);
+  void act(to_local::KeepOnTcp& message, Session& session);
   void act(to_local::Tell& message, Session& session);
   static void act(to_local::Notify& message, Session& session);
   void act(to_local::HangUp& message, Session& session);
@@ -71,6 +71,7 @@ class Local : Session::Handler {
   Session& begin_session(Site& site, Session::Greeting greeting);
   void greet(Site& site, Session::Greeting greeting);
   [[nodiscard]] bool is_ignored(Session& asker, const wire::Meet& wish) const;
+  void take_in_again(Session& session);
   void name_group(Session& session);
   void ask_to_meet(Session& session, const wire::Meet& wish);
   void close(Session& session);

@@ -114,6 +114,12 @@ bool Local::is_ignored(Session& asker, const wire::Meet& wish) const {
   return (wish.flags & wire::Meet::kIsBusy) == 0 && !intake_.is_let_in(&asker.site(), asker.mailbox());
 }
 
+// The end of a switch costs what a start does.
+void Local::take_in_again(Session& session) {
+  intake_.remove(&session.site(), session.mailbox());
+  intake_.add(&session.site(), session.mailbox(), false);
+}
+
 // Many processes never offer, and are spared the look.
 void Local::name_group(Session& session) {
   if (std::exchange(session.is_group_named, true)) return;
@@ -253,12 +259,17 @@ void Local::act(to_local::KeepPorts& message) {
   keeps_first_exchange_ = message.first_exchange;
   for (const auto& [id, session] : sessions_)
     session->mailbox().keeps_first_exchange.store(keeps_first_exchange_ ? 1 : 0);
+  const bool frees_any = !std::ranges::includes(message.ports, tcp_ports_);
   if (std::exchange(tcp_ports_, message.ports) == message.ports) return;
-  for (const auto& [id, session] : sessions_) keep_ports_on_tcp(session->mailbox(), tcp_ports_);
+  for (const auto& [id, session] : sessions_) {
+    if (frees_any) take_in_again(*session);
+    keep_ports_on_tcp(session->mailbox(), tcp_ports_);
+  }
   broker_(to_broker::PortsKept{});
 }
 
 void Local::act(to_local::KeepOnTcp& message, Session& session) {
+  if (!message.is_kept && session.mailbox().is_kept_on_tcp.load() != 0) take_in_again(session);
   keep_on_tcp(session.mailbox(), message.is_kept);
 }
 
