@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A VM that changes hundreds of its own routes at once counts as a change of the whole host's network. While it keeps doing so, other VMs' connections with under five writes a second use TCP, and all others go there five times a second.
-# Harm: speed
-# Rank: 40
-# Why: Lost events may be of any namespace, and a block must not be missed.
+# Status: fixed
 """Two VMs talk on rings. A third, which has no connection, adds and deletes a thousand routes in its own namespace, again and
 again. The others' requests must stay on rings.
 
