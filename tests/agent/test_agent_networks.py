@@ -128,7 +128,9 @@ def test_tenants_with_the_same_addresses_and_ports_keep_their_own_streams(agent)
             agent.cli("agent", "tcp", "--vm", "red1", "--vm", "blue2")
         clients.append(start_echo(agent, "10.0.0.2", client=near, server=far))
     # Only red2 and blue1 may pair now, and their offers mirror each other exactly.
-    wait_until(lambda: agent.status()["offers"] == 4, "all four offers")
+    for vm in ["red2", "blue1"]:
+        wait_for_path(agent, vm, "tcp", "operator")  # which is said only of an end that has offered
+    assert agent.status()["offers"] >= 2
     assert agent.status()["channels"] == 0
     agent.cli("agent", "tcp", "--undo", "--vm", "red1", "--vm", "blue2")
     for vm in ["red1", "blue1"]:

@@ -106,9 +106,9 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
 @pytest.mark.parametrize("sleeps", ["before", "after"])
 def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(make_lab, sleeps):
     """An epoll set with no socket on rings sleeps in the kernel alone, so a seal does not wake it."""
-    # With tickets, an end offers only at a call after the drained agent's answer, and there may be none.
+    # An end with a ticket makes no offer that the budget would refuse.
     lab = make_lab(2, 2, up_args=["--set", "cgroup="])
-    lab.cli("agent", "drain")
+    lab.cli("agent", "budget", "0")
     server = lab.start("vm1", PYTHON, ECHO_PEER, PORT)
     server.wait_for_output("listening")
     client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT, sleeps)
@@ -116,7 +116,7 @@ def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(make_l
     wait_until(lambda: host0(lab)["offers"] == 2, "both offers")
     # The server never maps the channel, so no slot is given. A byte left unread on a ring would keep a page.
     os.kill(server.pid, signal.SIGSTOP)
-    lab.cli("agent", "undrain")
+    lab.cli("agent", "budget", "default")
     wait_until(lambda: host0(lab)["channels"] == 1, "the grants")
     os.kill(client.pid, signal.SIGUSR1)
     client.wait_for_output("asleep")
