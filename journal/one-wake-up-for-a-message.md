@@ -49,7 +49,7 @@ Ringers now only count themselves. That was not timed alone, and would be about 
 ## Results
 
 Three runs on a quiet KVM guest with 32 cores. Each had four scenarios side by side on 8 cores each, in ten turns, with fresh seeds and TCP's peak given. "Before" is e8c3bd52.
-"After" is the commit "Look at the sets' lanes ten times a second at most", which claims after 4 reads. "16 reads" is the same with that one number changed, as it is now.
+"After" is the commit "Look at the sets' lanes ten times a second at most", which claims after 4 reads. "16 reads" is the same with that one number changed, as it is now. The later fix for [a socket in two sets](bugs/socket_in_two_sets_loses_its_ring.md) was not timed.
 
 | Gain at 40% | Sockmap | No homes, before | After | 16 reads | Homes, before | After |
 |---|---|---|---|---|---|---|
@@ -72,8 +72,8 @@ Each p99 is from 4 s or less, so those are noisy.
 ## What it costs
 
 - Fewer bytes are on rings: 87 to 99% in the single chains, against nearly all, and 81% in the whole shop, against 94%.
-- A process that is refused desks for its lanes claims again and again, at most once in 50 ms and 16 reads for each socket.
-- Sets that have the same lane, as they do beyond 15, still wake each other. So do those of a process with `RLIMIT_AS`, which has no lanes.
+- A socket that stays in two sets, or whose lane gets no desk, claims once in vain. It then wakes several threads, as it did before.
+- Sets that have the same lane, as they do beyond 15, still wake each other.
 
 ## What stands in the way
 

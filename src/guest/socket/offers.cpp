@@ -307,6 +307,7 @@ void count_read_out_of_lane(Socket& socket) {
       ++offering.reads_out_of_lane < (offering.needs_agent ? kPointsToRepayAgent : kReadsForClaim))
     return;
   const Locked locked(process_lock);
+  offering.has_sought_lane = true;
   end_rings(socket);
 }
 

@@ -98,6 +98,7 @@ struct Offering {
   bool was_accepted;
   bool is_out_of_lane;        // the set that watches it will not listen to its slot's desk (wait/lanes.hpp)
   uint8_t reads_out_of_lane;  // over TCP, for that reason
+  bool has_sought_lane;       // it has left a slot for that reason, since it last moved to another set
   int64_t opened_at;
   uint64_t peer;  // the name in its last ticket
   // Since when it could have had a slot at another lane's desk, or 0.

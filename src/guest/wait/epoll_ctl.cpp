@@ -158,7 +158,11 @@ class Control {
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
   if (!begin_holding(socket)) return {-ENOMEM, false};
   if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL) {
-    socket.offering.lane = lane_of(set);
+    if ((wanted.events & kReadable) != 0 || socket.offering.lane == 0) {
+      const bool has_moved = std::exchange(socket.offering.lane, lane_of(set)) != lane_of(set);
+      if (has_moved && static_cast<int>(call.arg[1]) == EPOLL_CTL_ADD)
+        socket.offering.has_sought_lane = false;
+    }
     seek_slot_if_new(socket, Ahead::kOfWait);
   }
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);

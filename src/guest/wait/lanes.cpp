@@ -3,6 +3,20 @@
 #include "guest/link/meeting.hpp"
 
 namespace nearwire::guest {
+namespace {
+
+bool has_settled_socket(const EpollSet& set, const Mapping& mapping) {
+  bool is_found = false;
+  mapping.sockets.for_each([&](Socket& socket) {
+    if (is_found || !socket.offering.has_sought_lane) return;
+    const Locked watched(socket.watches_lock);
+    for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target)
+      is_found |= watch->set == &set;
+  });
+  return is_found;
+}
+
+}  // namespace
 
 // A set that holds another listens to that one's desks, and only they could tell it of that one's events.
 bool is_out_of_lane(const EpollSet& set, const Mapping& mapping) {
@@ -24,13 +38,12 @@ void keep_sets_to_lanes(const EpollSet& woken) {
   constexpr int64_t kBetweenLooks = 100 * kMillisecond;
   if (__atomic_load_n(&woken.keeps_to_lane_until, __ATOMIC_RELAXED) - kSpell + kBetweenLooks > rough_now())
     return;
-  if (address_space_limit() != RLIM_INFINITY) return;  // it asks for no lanes
   const Locked locked(process_lock);
   for_each_set([](EpollSet& set) {
     if (set.descriptor < 0) return;
     set.keeps_to_lane_until = rough_now() + kSpell;
     set.mappings.for_each([&](Mapping& mapping) {
-      if (!is_out_of_lane(set, mapping)) return;
+      if (!is_out_of_lane(set, mapping) || has_settled_socket(set, mapping)) return;
       stop_listening_to(set, mapping);
       mapping.sockets.for_each(review_watches_locked);
     });

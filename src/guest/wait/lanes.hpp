@@ -4,8 +4,9 @@
 // program may move a socket from one thread's set to another's, as HAProxy does with idle connections, and in
 // time every set listens to every desk. That costs little while the threads are busy. Once they are mostly
 // woken for nothing, each set gives up the desks that it shares and does not own. Its sockets at those desks
-// get their bytes by TCP, and those that stay with it claim a slot in its lane (socket/offers.cpp). The
-// measurements are in journal/one-wake-up-for-a-message.md.
+// get their bytes by TCP, and those that stay with it claim a slot in its lane (socket/offers.cpp). That is
+// tried once for each move. A socket that is in several sets, or whose lane gets no desk, is then heard
+// wherever it is. The measurements are in journal/one-wake-up-for-a-message.md.
 #pragma once
 
 #include "guest/wait/epoll_set.hpp"

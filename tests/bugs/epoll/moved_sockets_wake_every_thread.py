@@ -82,18 +82,23 @@ def move_and_stay(s, kept):
             ask(one, b"stay %d" % count)
         return ends.PLAIN or data_segments(one) == before
 
+    def move_all(moves):
+        for move in range(moves):
+            for one in sockets:
+                ask(one, b"move %d" % move)
+                for count in range(move % 7):
+                    ask(one, b"stay %d" % count)
+
     def others_wakings():
         s.sendall(b"?")
         return int(s.recv(12, socket.MSG_WAITALL))
 
     if not all(any(is_batch_on_rings(one) for _ in range(MOST_BATCHES)) for one in sockets):
         return "SETUP: a connection is not on rings"
-    for move in range(MOVES):
-        for one in sockets:
-            ask(one, b"move %d" % move)
-            for count in range(move % 7):
-                ask(one, b"stay %d" % count)
-    for _ in range(MOST_BATCHES):
+    move_all(MOVES)
+    for batch in range(1, MOST_BATCHES):
+        if batch % 10 == 0:
+            move_all(THREADS)  # A lane's desk may have come too late, and only a move earns another claim.
         before = others_wakings()
         is_on_rings = is_batch_on_rings(sockets[0])
         woken = others_wakings() - before
