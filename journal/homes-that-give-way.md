@@ -66,20 +66,20 @@ The first few workers of a burst are not late. The agent releases those: a proce
 
 These are the present rules in full. The manual has the common cases.
 
-One rule shapes the homes: **a turn may wait 25 µs for its core, on average.** With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is about T × b^k / (1 − b).
+One rule shapes the homes: **a turn may wait 30 µs for its core, on average.** With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is about T × b^k / (1 − b).
 Ten times a second the agent measures loads and turns, and takes the first of these that fits.
 
 | When | Homes |
 |---|---|
-| Single cores keep to the rule and are at most 45% busy, and there are under 12 processes for each of the host's cores | Each process has one of the fewest cores, or several if it needs them. More than eight processes need two cores, and turns of at most 40 µs for each core of load, or 40 µs if the load is less |
-| A mesh would fill the host without homes | The same, on every core. Turns would wait there in any case |
+| A mesh would fill the host without homes | Each process has one core, and all are used. Turns would wait there in any case |
+| Single cores keep to the rule and are half idle, and there are under 12 processes for each of the host's cores | Each process has one of the fewest cores, or several if it needs them. More than eight processes need two cores, and turns of at most 40 µs for each core of load, or 40 µs if the load is less |
 | Turns take at most 0.3 ms, and a shared home keeps to the rule | All share every free core but one. A mesh takes that one too if the rule needs it |
 | Otherwise, or if most of the load is one or two loops that each fill a core | None |
 
 The agent's own threads keep to the cores that are no homes, until those have been too few for 300 ms, or other work starves it there. The threads that detect crashes may always run anywhere.
 A host that is mostly threaded is spread over all free cores but one, since threads gain by keeping to one core and little by sharing it. It stays so until threads have a quarter of the load, and in a mesh its other processes share those cores. Nobody gets a home while threaded services with turns of over 0.4 ms have a quarter of the load.
 
-Each thread that waits for rings moves itself home, and takes the policy `SCHED_BATCH` with a slice of 0.25 ms. One whose policy or slice is not the default stays out.
+Each thread that waits for rings moves itself home, and takes the policy `SCHED_BATCH` with a slice of 0.25 ms unless the host is full. One whose policy or slice is not the default stays out.
 It steps out when a turn starts 1 ms late or has taken 3 ms, for twenty times as long and at most 2 s. A process leaves when the agent is silent for a second, and before any call that could see or pass on its affinity.
 A new thread shares its parent's home if most recent ones went on to use a ring, and otherwise starts with every core. A threaded process also leaves when it fills 80% of its home, and a Go program when a turn has written nothing for 0.25 ms.
 The agent releases a process that has not used its rings for 10 ms and then computes for 1 ms. It looks every 5 ms at single cores and seats, and otherwise at each plan.

@@ -96,7 +96,7 @@ TEST(Planner, HomesAreHalfIdleOrLeaveOutOneCoreAtMost) {
         machine.set_load(load, processes, 20e-6);
         machine.plan(kUntilSettled);
         const size_t width = machine.homes().size();
-        EXPECT_TRUE(width == 0 || width >= cores - 1 || load < 0.5 * width) << load << " on " << cores;
+        EXPECT_TRUE(width == 0 || width >= cores - 1 || load / 1.1 <= 0.5 * width) << load << " on " << cores;
       }
     }
   }
@@ -126,7 +126,7 @@ TEST(Planner, NoTurnWaitsLongerThanTheRuleAllowsUnlessTheHostIsFull) {
         if (busy < 0.25) continue;  // nobody moves to a new core for so small a gap
         const double wait = turn / 1.1 * std::pow(busy, machine.dwellers[0].home.size()) / (1 - busy);
         EXPECT_TRUE(machine.homes().size() < cores || machine.planner.is_shared());
-        EXPECT_TRUE(busy < 1 && wait < 25.1e-6)
+        EXPECT_TRUE(busy < 1 && wait < 30.1e-6)
             << cores << " cores, " << load << ", " << turn << ": " << wait;
       }
     }
@@ -189,7 +189,7 @@ TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
 
 TEST(Planner, ALoadThatPausesFindsItsCoresAgain) {
   Machine machine(8);
-  for (const double load : {1.9, 1.9, 0.94, 0.47, 0.24, 0.12, 0.06}) {
+  for (const double load : {2.1, 2.1, 1.04, 0.52, 0.26, 0.13, 0.06}) {
     machine.set_load(load);
     machine.plan();
     EXPECT_EQ(machine.homes().size(), 4);
@@ -230,9 +230,9 @@ TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
 }
 
 TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
-  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {50e-6, 4}, {90e-6, 7}}) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {55e-6, 4}, {90e-6, 7}}) {
     Machine machine(8);
-    machine.set_load(1.3, 40, turn);
+    machine.set_load(1.5, 40, turn);
     machine.plan(kUntilSettled);
     EXPECT_EQ(machine.homes().size(), cores);
   }

@@ -9,9 +9,7 @@
 namespace nearwire::agent {
 namespace {
 
-// The rule's mean wait, in seconds. It is about what waking an idle core would have taken.
-constexpr double kMeanWait = 25e-6;
-// The CPU time that a home saves a turn.
+// The CPU time that a home saves a turn, in seconds, and so the rule's mean wait.
 constexpr double kWakeUp = 30e-6;
 // Guests count their own turns, so none is believed to be shorter or longer than these.
 constexpr double kShortestTurn = kWakeUp / 2;
@@ -72,7 +70,7 @@ struct Demand {
 
 // The rule. A turn waits if all `width` cores of its home are busy, and then for 1 / (1 - busy) others.
 bool keeps_the_tail(double busy, double turn, size_t width) {
-  return kLeeway * busy < kFull && turn * std::pow(busy, width) / (1 - busy) <= kMeanWait;
+  return kLeeway * busy < kFull && turn * std::pow(busy, width) / (1 - busy) <= kWakeUp;
 }
 
 double spreading(size_t cores) {
@@ -186,7 +184,7 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   const auto fits = [&](Shape shape) {
     const double busy = load_in(shape) / static_cast<double>(shape.cores);
     return keeps_the_tail(busy, change(shape) * demand.turn, shape.is_shared ? shape.cores : 1) &&
-           (shape.is_shared || (busy <= kFull / 2 && has_room(shape)));
+           (shape.is_shared || (2 * busy <= 1 && has_room(shape)));
   };
 
   const Shape all{most + 1, false, !is_threaded_};
@@ -199,13 +197,13 @@ Planner::Shape Planner::choose(const std::vector<Dweller>& dwellers, std::span<c
   }
   // A loop that fills a core never has to be woken. So one or two of those leave nothing to save.
   if (demand.largest > kFull && 2 * demand.largest > kFull * demand.load) return {};
+  if (is_mesh && is_full && demand.turn <= kLongestTurnOnFullHost) return all;
   const bool are_few = dwellers.size() <= kMostOnOneCore;
   const bool may_queue = dwellers.size() < kFewestInCrowd * cores_.size() &&
                          (are_few || demand.turn <= kShortTurn * std::max(demand.load, 1.0));
   for (Shape singles{are_few ? 1U : 2U}; may_queue && singles.cores <= most; ++singles.cores) {
     if (fits(singles)) return singles;
   }
-  if (is_mesh && is_full && demand.turn <= kLongestTurnOnFullHost) return all;
   // A tenth of the CPU time is not worth a core.
   if (kWakeUp < demand.turn / 10) return {};
   for (Shape shared{most, true}; shared.cores <= most + (is_mesh ? 1 : 0); ++shared.cores) {

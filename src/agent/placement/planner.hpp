@@ -3,7 +3,7 @@
 // A host that is well below saturation spreads its services over every core, and then spends much of its CPU
 // time waking idle cores. So the planner gathers processes on fewer cores, the hearth. One rule shapes it:
 //
-//     A turn may wait 25 us for its core, on average.
+//     A turn may wait 30 us for its core, on average.
 //
 // With turns of length T, on cores that are busy for a share b of the time, in homes of k cores, that wait is
 // about T * b^k / (1 - b). The hearth is the first of these that keeps to the rule:

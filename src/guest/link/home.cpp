@@ -53,6 +53,7 @@ constinit struct {
   int64_t metered_at;
   int64_t cpu_time;  // the process's, at that time
   uint64_t default_slice;
+  bool is_overfull;    // the agent's, as of the last review
   bool is_unconfined;  // `allowed` is the whole cpuset, and so must follow the cpuset's changes
   Cores allowed;       // the threads' affinity when they are away
   Cores taken;         // their affinity at home
@@ -211,7 +212,9 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
     set_taken(cores);
   }
   if (!set_affinity(0, cores)) return stay_away(now);
-  set_policy(0, {.kind = SCHED_BATCH, .niceness = policy.niceness, .slice = Policy::kSliceAtHome});
+  // A short slice would only cut up the batches of a full host, or of a seat's pair.
+  const uint64_t slice = household.is_overfull || has_seat(thread) ? 0 : Policy::kSliceAtHome;
+  set_policy(0, {.kind = SCHED_BATCH, .niceness = policy.niceness, .slice = slice});
   // An agent that has ended the home meanwhile may have looked for this thread too soon.
   const wire::Home& shared = mailbox->home;
   if (shared.plan.load() == 0 || !cores.lies_within(has_seat(thread) ? shared.seats : shared.taken))
@@ -245,7 +248,8 @@ void follow_plan(Thread& thread, int64_t now) {
   const bool looks = is_new && plan % kPlansBetweenLooks == 0;
   const Cores home = shared.cores;
   if (looks && is_resident(thread) && affinity_of(0) != cores_of(thread)) release_all();
-  if (home != household.taken || shared.taken != household.taken)
+  const bool was_overfull = std::exchange(household.is_overfull, shared.is_overfull.load() != 0);
+  if (home != household.taken || shared.taken != household.taken || household.is_overfull != was_overfull)
     release_if([](const Thread& each) { return !has_seat(each); });
   if (!is_resident(thread) && now >= household.away_until && own.turn_began_at >= own.away_until &&
       (looks || !home.empty() || household.allowed.empty()))
