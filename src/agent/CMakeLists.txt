@@ -3,8 +3,8 @@ pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 
 add_parts(.)
 
-add_library(nearwire_process STATIC processes/keeper.cpp processes/process.cpp processes/residents.cpp
-  processes/traffic_class.cpp)
+add_library(nearwire_process STATIC processes/keeper.cpp processes/process.cpp
+  processes/program_ends.cpp processes/residents.cpp processes/traffic_class.cpp)
 target_link_libraries(nearwire_process PUBLIC nearwire_base)
 
 file(GLOB sources CONFIGURE_DEPENDS broker/*.cpp channels/*.cpp common/*.cpp daemon/*.cpp local/*.cpp reports/*.cpp

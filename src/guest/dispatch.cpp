@@ -223,7 +223,8 @@ long submit_io(const Call& call) {
   return kPass;
 }
 
-long end_process(const Call& /*call*/) {
+long end_process(const Call& call) {
+  if (static_cast<uint8_t>(call.arg[0]) == 0 && follows_descriptors()) mailbox->has_succeeded.store(1);
   before_exit(Exit::kForGood);
   return kPass;
 }

@@ -209,6 +209,7 @@ void Registry::roll_back(Vm& vm, std::string_view cause) {
 }
 
 void Registry::remove(const std::string& name, Exit exit) {
+  if (exit == Exit::kCrashed) fleet::CrashMonitor::note_report(name);
   if (members_.contains(name)) {
     take_out(vm(name), exit, exit == Exit::kStopped ? Event::kStop : Event::kEnd);
   } else {

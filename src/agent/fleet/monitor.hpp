@@ -94,6 +94,8 @@ class CrashMonitor {
   void note_replacement(const std::string& name);
   // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
   bool remove(const std::string& name, Exit exit);
+  // Of a crash, whether or not the VM is still known.
+  static void note_report(const std::string& name);
   // The VM was removed while it ran on, and has crashed since. That counts while no other host has announced
   // it. `netns` may be -1.
   void condemn(const MonitoredVm& vm, bool had_departed);

@@ -4,6 +4,7 @@
 #include "agent/fleet/check/remains.hpp"
 #include "agent/fleet/monitor.hpp"
 #include "agent/fleet/witness/witness.hpp"
+#include "agent/processes/program_ends.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "sockets/namespaces.hpp"
@@ -253,6 +254,10 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
   commit();
   asio::post(loop_, [this] { watch_anchors(); });
   return true;
+}
+
+void CrashMonitor::note_report(const std::string& name) {
+  agent::note_program_failure(name);
 }
 
 void CrashMonitor::condemn(const MonitoredVm& vm, bool had_departed) {

@@ -5,6 +5,7 @@
 #include "agent/local/loans.hpp"
 #include "agent/local/local.hpp"
 #include "agent/local/recalls.hpp"
+#include "agent/processes/program_ends.hpp"
 #include "base/log.hpp"
 #include "protocol/channel/waking.hpp"
 #include "sockets/helper_rules.hpp"
@@ -185,6 +186,8 @@ void Local::ended(Session& session) {
   const auto absent = absent_.find({&session.site(), session.process().pid()});
   if (absent != absent_.end() && absent->second == &session) absent_.erase(absent);
   if (!session.stop_hearing()) return;
+  const std::string& vm = session.site().name;
+  session.mailbox().has_succeeded.load() != 0 ? note_program_success(vm) : note_program_failure(vm);
   const bool is_dead = has_died(session);
   broker_(to_broker::Ended{session.id(), is_dead, is_dead});
 }

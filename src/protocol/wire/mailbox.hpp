@@ -149,6 +149,8 @@ struct Mailbox {
   Atomic<uint32_t> tap_port;
   Atomic<uint32_t> tap_filled;
 
+  Atomic<uint32_t> has_succeeded;  // guest: the program is exiting with status 0
+
   void mark_arrival(uint32_t address_hash) {
     arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);
     notices.fetch_or(kArrivals);

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "agent/processes/program_ends.hpp"
 #include "sockets/routes.hpp"
 
 namespace nearwire::fleet {
@@ -51,8 +52,16 @@ bool Delivery::ping(Time now) {
   return answered_ == now;
 }
 
-bool Delivery::is_over(Time now) const {
-  return now - std::max(began_, answered_) >= kPatience || now - began_ >= kLongestDrain;
+bool Delivery::is_over(const std::string& vm, Time now) const {
+  return now - began_ >= kLongestDrain || (now - std::max(began_, answered_) >= kPatience && !may_return(vm));
+}
+
+// A VM that is killed and then fenced looks the same on the network, so this needs its programs' word.
+bool Delivery::may_return(const std::string& vm) const {
+  constexpr Time kStopping = 10s;  // from its programs' ends to its own
+  const std::chrono::steady_clock::time_point since(began_ - kStopping);
+  return answered_ != kNever && agent::have_programs_succeeded(vm, since) &&
+         !sockets::packets_sent(netns_).empty();
 }
 
 // A next owner may answer at the address, so the VM's own kernel must have counted a ping. If it has made no

@@ -24,11 +24,13 @@ class Delivery {
 
   // Reads the answers to the last pings and sends the next. True if the VM has answered any.
   bool ping(Time now);
-  // It has not answered for so long that its partners have been reset, or no kernel would go on trying.
-  [[nodiscard]] bool is_over(Time now) const;
+  // It has not answered for as long as a crash may go unreported, or no kernel would go on trying.
+  [[nodiscard]] bool is_over(const std::string& vm, Time now) const;
 
  private:
   bool was_answered();
+  // It has not crashed, so no error is due, and it still has a link.
+  [[nodiscard]] bool may_return(const std::string& vm) const;
 
   const int netns_;
   const Time began_;

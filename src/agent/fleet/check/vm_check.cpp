@@ -196,7 +196,7 @@ Time VmCheck::watch_delivery() {
   // The ping comes first, since a time in which the agent stood still is no silence.
   const bool has_closed_sockets = territory_.has_closed_sockets();
   const bool answers = has_closed_sockets && delivery_->ping(now);
-  if (!has_closed_sockets || delivery_->is_over(now)) {
+  if (!has_closed_sockets || delivery_->is_over(name_, now)) {
     end_delivery();
     return kForever;
   }
