@@ -10,7 +10,7 @@ So the stream could be out of order with no error. Neither bug has a cure that c
 |---|---|---|
 | The reader | Before it reads the kernel during a run | Nothing, unless the kernel has news |
 | The reader | Before it reads the ring, if the kernel has news. Its upkeep now asks for bytes too, in the `poll` that it made anyway | Nothing |
-| The writer | As it leaves its slot or closes, it compares its count with its kernel's, if the socket is in a map | One system call for each seal |
+| The writer, or the agent | As any run ends, it [compares the run's count with the kernel's](bugs/overtaken_bytes_end_cleanly.md) | One system call for each run |
 
 The second row is the only part that is a cure. A reader that has made no call for 4 ms gets the reset before any byte that is out of order. A busier one can get such bytes first.
 
@@ -23,9 +23,9 @@ The writer could spare it if it knew when the map first sent, but `TCP_INFO` tel
 ## What we did not do
 
 - **Reset whenever the counts differ.** A tracer that adds a header to each write makes them differ, and its stream is in order. So the writer compares only if it has itself sent nothing since the run began.
-- **Compare without asking for a map.** A child, a taker or the agent may rightly have written to the socket between the seal and the comparison.
+- **Compare at the seal.** A child, a taker or the agent may rightly have written by then, so at first we compared only for a socket in a map. Inside the recall nobody can have.
 
 ## What stays silent
 
-The reader must make a call between the bytes' arrival and the end of the run, or the writer must leave its slot while the map still has its socket. Otherwise nothing is noticed:
-the run ends by a spill, or its writer is killed, or the rewriter holds its bytes until after a seal. A last count in the slot, which a closing writer marks as final, would cover a close. We did not build it.
+The writer's kernel knows nothing of a rewriter's bytes, so nothing is noticed if it holds them until the run is over. A last count in the slot would not tell those from a tracer's headers.
+Nor is anything noticed if the writer is killed before its kernel has sent the third party's bytes.

@@ -1,13 +1,24 @@
-# A cut of an exited VM's own link loses its last bytes
+# A cut of an exited VM's own link lost its last bytes
 
 **Found by.** A model, as tester. It was a stated limit, and release 0.5.0 has it too.
 
-**How it shows.** A server writes 2 MB, closes and exits, and its VM's process ends with it. The VM is then off the network for a few seconds. The reader gets part of the bytes and `ECONNRESET`, where plain TCP delivers all.
+**How it showed.** A server wrote 2 MB, closed and exited, and its VM's process ended with it. The VM was then off the network for a few seconds. The reader got part of the bytes and `ECONNRESET`, where plain TCP delivers all.
 
-**Cause.** The VM's host gives it up after 1.4 s with no answer to a ping.
+**Cause.** The VM's host gave it up after 1.4 s with no answer to a ping. On the network it looks just like a VM that is killed and then fenced, whose partners are promised an error within 2 s.
 
-**Why it is open.** Until the link returns, the agents see exactly what they see when a VM is killed and then unplugged, and that reader is promised its error within 2 s. So no rule can keep both promises for a cut of 2 s.
-We considered two signs, by reasoning only. The exit status of `--pid` is known only to its parent. A link that has been deleted cannot return, but fencing often only takes it down.
-Waiting longer for VMs that have answered since their end would move the fault to those errors.
+**Fix.** The difference is in how its programs ended. A guest says in its mailbox that it exits with 0, and the agent notes for each VM when a session last ended with that word and without it.
+A VM is not given up for its silence if it has answered since its end, a program succeeded in the 10 s before that end, and none has ended otherwise since then.
+Its partners then wait until its kernel gives up, for three minutes at most. A deleted link or `vm remove --crashed` ends the wait.
+
+**Options that we did not take.**
+
+| Option | Why not |
+|---|---|
+| The exit status of `--pid` | Before Linux 6.15 only its parent learns it. And an orchestrator may kill that process once the VM's programs have finished |
+| Wait for every VM that has answered since its end | One that is killed and then fenced would give its errors minutes late |
+| Wait for a VM that has never answered | A server outside Nearwire may have crashed with it, beside a job that had just succeeded |
+
+**What is left.** The bytes are still lost, with an error, if the cut has begun before the VM ends, or if the VM's programs fail or are ended by a signal.
+If a server outside Nearwire is killed with its VM just after a program under Nearwire has succeeded, and the VM is fenced later, the error is late.
 
 **Test.** `tests/bugs/crashes/exited_vms_own_cut_loses_tail.py`

@@ -110,6 +110,7 @@ struct Socket {
     require(total <= sizeof channel->pool, "a recall sends no more than the pool holds");
     return taken;
   }
+  static bool has_sent_since(uint32_t /*earlier*/) { return input->ConsumeBool(); }
   static bool is_locked_by_agent() { return input->ConsumeBool(); }
   static void push() {}
   static void reset() {}

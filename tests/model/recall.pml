@@ -10,6 +10,10 @@
 // With FAULTS, a close may reset, and the reader's kernel may begin its count again, as after a restore. A kill's
 // reset may be lost. The writer's VM may crash, and its next run then answers the agent's probe with a reset.
 //
+// With INTRUDER, a party that knows nothing of rings sends a byte during a run, and may shut the socket down.
+// Nothing can keep that byte in order, so a stream that it has spoilt need only fail. Nobody is killed.
+// If a seal is finished with the run still open, the reader may have no word of a reset behind that party's FIN.
+//
 // Every byte must come once and in order, and an end of file only after the last. A killed writer's guest
 // reader must get that end of file, and no reset, unless the ring had been sealed. Whatever the end, the reader
 // must get there, with every byte that was in its ring.
@@ -56,14 +60,21 @@ byte count_began_at;  // the reader's kernel shows `arrived` less this
 bit is_count_new, is_reset_lost, is_reset_chosen, has_crashed;
 
 byte accepted, delivered, accepted_by_ring, fate;
-bit is_dead, agent_is_killed, is_slot_sealed, is_released_to_heir;
+bit is_dead, agent_is_killed, is_slot_sealed, is_released_to_heir, is_shut, fin_is_reset;
 #ifdef HEIR
 bit has_heir = 1;
 #else
 bit has_heir;
 #endif
 
+#ifdef INTRUDER
+bit is_spoilt, has_outlasted_seal;
+inline deliver(value) { is_spoilt = is_spoilt || value != delivered; delivered++ }
+#define is_whole (fin_is_reset || is_shut && has_outlasted_seal || !is_spoilt && (delivered == accepted || is_shut))
+#else
 inline deliver(value) { assert(value == delivered); delivered++ }
+#define is_whole (delivered == accepted)
+#endif
 inline give(value) { stream[given] = value; given++ }
 
 // The last reference has gone. A reset drops what has yet to arrive.
@@ -73,7 +84,8 @@ inline release() {
      is_released = 1;
      if
      :: linger -> reset = 1
-     :: !linger -> arrived = given; fin = 1
+     :: !linger && !reset -> arrived = given; fin = 1
+     :: !linger && reset
 #ifdef FAULTS
      :: linger && W.state != NONE -> is_reset_lost = 1
      :: is_closed -> is_reset_chosen = 1; reset = 1
@@ -108,6 +120,14 @@ inline forget(party) { found = 0; next = 0; last = 0; as_seen(party) = 0 }
 #define is_unchanged(party) as_seen(party)
 #endif
 
+#ifndef INTRUDER
+#define is_passed false
+#elif defined(BUG_EMPTY_RING_ENDS_UNCHECKED)
+#define is_passed (given != W.given && W.consumed != W.written)
+#else
+#define is_passed (given != W.given)
+#endif
+
 // The send buffer is full once at most for each party.
 inline send_again(party) {
 #ifndef BUG_START_AFRESH
@@ -135,7 +155,10 @@ again:
   atomic { if :: is_others(party) -> forget(party); goto again :: else fi }
   atomic {
     if
-    :: is_unchanged(party) -> set_run(party); forget(party)
+#ifdef INTRUDER
+    :: is_unchanged(party) && found == RUNNING && is_passed -> set_run(party); forget(party); goto broken
+#endif
+    :: is_unchanged(party) && !(found == RUNNING && is_passed) -> set_run(party); forget(party)
     :: else -> forget(party); goto again
     fi
   }
@@ -143,6 +166,15 @@ again:
   linger = 0;
 #endif
   if :: W.consumed != W.written -> send_again(party) :: else fi;
+#ifdef INTRUDER
+  goto ending;
+broken:
+  reset = 1;
+#ifndef BUG_RESET_BEHIND_FIN_IS_UNSAID
+  fin_is_reset = is_shut;
+#endif
+ending:
+#endif
   linger = 0;
   atomic { set_run(NONE) }
 over:
@@ -192,6 +224,14 @@ active proctype writer() {
   atomic { forget(WRITER_RECALLS); was_full = 0; has_run = 0; is_closing = 0 }
 }
 
+#ifdef INTRUDER
+active proctype intruder() {
+end:
+  atomic { W.state == RUNNING && accepted < BYTES -> give(accepted); accepted++ }
+end_again:
+  atomic { W.state == RUNNING && !reset -> arrived = given; fin = 1; is_shut = 1 }
+}
+#else
 active proctype killer() {
 end:
   if
@@ -201,6 +241,7 @@ end:
 #endif
   fi
 }
+#endif
 
 #ifdef FAULTS
 // The agent's part in a death. It may lack proof that a VM lives on, and it probes only after its verdict.
@@ -237,6 +278,14 @@ end:
 #define is_proved_killed \
   (R.state != NONE && !R.has_left && (!R.is_final || R.has_died) && fate != IN_DOUBT && !is_reset_chosen)
 
+#ifndef INTRUDER
+#define is_unannounced false
+#elif defined(BUG_SEAL_EXCUSES_BYTES)
+#define is_unannounced (R.state == RUNNING && !parted && !R.sealed)
+#else
+#define is_unannounced (R.state != NONE && !R.frozen && !parted)
+#endif
+
 active proctype reader() {
   byte taken;
   bit was_thawed;
@@ -250,12 +299,16 @@ end:
   :: atomic { R.armed && (R.frozen || R.consumed == R.written) -> R.armed = 0 }
   :: atomic {
        !R.armed && (R.frozen || R.consumed == R.written) && queue_head < arrived ->
+       if :: is_unannounced -> break :: else fi;
        deliver(stream[queue_head]); queue_head++; taken++
      }
   :: (R.frozen || R.consumed == R.written) && queue_head == arrived && fin ->
-     assert(delivered == accepted);
+     assert(is_whole);
      break
   :: (R.frozen || R.consumed == R.written) && queue_head == arrived && reset ->
+#ifdef INTRUDER
+     break;
+#endif
      atomic {
        if
 #ifndef BUG_NO_THAW
@@ -316,6 +369,9 @@ inline finish_seal() {
     :: else
     fi
   }
+#ifdef INTRUDER
+  has_outlasted_seal = 1;
+#endif
 #ifndef BUG_PART_BEFORE_FREEZE
   if :: W.consumed != W.written -> W.frozen = 1 :: else fi;
 #endif
@@ -380,7 +436,9 @@ end:
 }
 #endif
 
+#ifndef INTRUDER
 active proctype agents_killer() {
 end:
   atomic { !parted -> agent_is_killed = 1 }
 }
+#endif

@@ -47,6 +47,8 @@ struct Copy {
 struct Socket {
   [[nodiscard]] std::optional<uint32_t> given() const { return step(), direction.tcp_end.load(); }
 
+  [[nodiscard]] bool has_sent_since(uint32_t earlier) const { return given() != earlier; }
+
   // It may take only one byte, and then have no room.
   long send(std::span<iovec> pieces) {
     step();

@@ -109,7 +109,6 @@ bool needs_slot(Socket& socket) {
 // False if the run goes on, or another thread has the turn.
 bool try_to_end_run(Socket& socket) {
   if (!socket.out.turn.take_or_leave_chore()) return false;
-  if (has_map_sent_in_run(socket)) socket.note(Fact::kRingIsNonsense);
   if (socket.has(Fact::kRingIsNonsense) && !socket.has(Fact::kWasReset)) abandon_run(socket);
   const bool had_run = socket.out.has_run;
   const bool is_over = end_run(socket) == Recall::kDone;
@@ -133,7 +132,7 @@ bool may_wind_down(const Socket& socket) {
 // are then made here, so that none is made under process_lock, and nobody has a recall to hear of.
 void wind_down(Socket& socket) {
   if (socket.is_wound_down || has_unread(incoming_of(socket)) || has_unread(socket.out.ring.ring()) ||
-      has_map_sent_in_run(socket) || end_run(socket) != Recall::kDone)
+      end_run(socket) != Recall::kDone)
     return;
   remove_spent_marks(socket, wire::Look::kLast);
   socket.is_wound_down = true;
@@ -372,7 +371,6 @@ void close_socket(Socket& socket) {
   if (socket.slot.load() != nullptr) {
     stamp_end(socket);
     seal_rings(socket);
-    if (has_map_sent_in_run(socket)) abandon_run(socket);
     insist_on_end_of_run(socket, Afterwards::kCloses);
     if (socket.holders.may_be_shared()) {
       ask_for_recall(socket);

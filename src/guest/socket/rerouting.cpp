@@ -49,6 +49,18 @@ bool has_unannounced_bytes(const Socket& socket) {
          queued_bytes(socket.descriptor, FIONREAD) > 0 && is_running(ring) && ring.tcp_taken.load() == taken;
 }
 
+// The same for a sealed ring. Until the run is over, only a recall sends, and that freezes the ring first.
+bool has_bytes_in_sealed_run(const Socket& socket) {
+  const channel::Ring& ring = socket.in.ring.ring();
+  const auto is_in_run = [&] {
+    const channel::End& writer = peers_end(socket);
+    return writer.run() != Run::kNone && writer.run() != Run::kStranded && !is_frozen(ring) &&
+           !writer.has_left() && !socket.mapping->may_be_parted(socket.slot_index);
+  };
+  return channel::Tail{ring.tail.load()}.sealed() && socket.flow.recalled.load() == Recalled::kAwaited &&
+         is_in_run() && queued_bytes(socket.descriptor, FIONREAD) > 0 && is_in_run();
+}
+
 // No time namespace shifts these clocks.
 int64_t milliseconds_by(clockid_t clock) {
   timespec now{};
@@ -174,22 +186,10 @@ bool prove_run(Socket& socket) {
 }
 
 bool prove_end_of_run(Socket& socket) {
-  if (socket.in.ring_bytes == 0 || !socket.in.is_run_proved.load() || !has_unannounced_bytes(socket))
+  if (socket.in.ring_bytes == 0 || !socket.in.is_run_proved.load() ||
+      !(has_unannounced_bytes(socket) || has_bytes_in_sealed_run(socket)))
     return true;
   return socket.note(Fact::kRingIsNonsense), false;
-}
-
-// Other holders add to the kernel's count too, but only after the seal. So this believes it only of a map.
-bool has_map_sent_in_run(const Socket& socket) {
-  const TcpCount& tcp = socket.out.tcp;
-  tcp_info info{};
-  if (!tcp.is_confirmed || tcp.calls != 0 || !is_in_map(socket.descriptor) ||
-      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info))
-    return false;
-  const bool has_sent =
-      info.tcpi_unacked != 0 || info.tcpi_notsent_bytes != 0 ||
-      static_cast<uint32_t>(info.tcpi_bytes_acked) != socket.flow.rerouting.sent_origin + tcp.bytes;
-  return has_sent && static_cast<TcpState>(info.tcpi_state) == TcpState::kEstablished;
 }
 
 void look_after_write(Socket& socket) {

@@ -32,9 +32,6 @@ bool confirm_sent(Socket& socket, bool may_sleep);  // just what the program wro
 bool prove_run(Socket& socket);
 // The same before the kernel is read, since ring bytes that have been read may have overtaken those.
 bool prove_end_of_run(Socket& socket);
-// With the sending turn, once the rings are sealed. The connection must then fail, since its reader could no
-// longer tell those bytes from the ones that follow the seal.
-bool has_map_sent_in_run(const Socket& socket);
 
 // After a write to the kernel, with the sending turn and a slot. A reader that has had as many bytes as were
 // written sleeps on its ring, and would not hear of more that a map has added.

@@ -36,7 +36,16 @@ class WritersSocket : public wire::RecallingSocket<SystemCalls> {
     return result;
   }
 
-  void reset() { reset_connection(socket_, descriptor_); }
+  // A restore begins the count again, and after an unseen close the number may be another socket's.
+  [[nodiscard]] bool has_sent_since(uint32_t given) const {
+    return RecallingSocket::has_sent_since(given) && cookie_of(descriptor_) == socket_.holders.cookie();
+  }
+
+  void reset() {
+    const bool is_behind_fin = has_sent_fin();
+    reset_connection(socket_, descriptor_);
+    if (is_behind_fin) own_end(socket_).ending.store(channel::Ending::kFinIsReset);
+  }
 
   void restore_linger() {
     has_restored_linger_ = true;

@@ -60,7 +60,7 @@ struct RunWord {
 enum class Ending : uint8_t {
   kPlain,
   kResets,      // the program has asked for a reset on close, or the guest has reset the connection
-  kFinIsReset,  // the kernel refuses to disconnect a socket that has its TLS layer
+  kFinIsReset,  // its TLS layer forbids a disconnect, or an outside holder has sent the FIN
   kResetIsFin,  // the program has closed the socket, whose kernel had no room for the rest of the ring
 };
 

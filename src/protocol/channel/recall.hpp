@@ -107,8 +107,13 @@ Recall recall(const View& view, Ring& ring, End& writer, Run party, Socket& sock
                              ? found.run() == Run::kWriterRecalls || found.run() == Run::kStranded
                              : found.run() == Run::kAgentRecalls && socket.is_locked_by_agent();
   if (is_others || !writer.run_word.replace(found.word, found.then(party))) return Recall::kBusy;
-  const Recall outcome =
-      has_unread(ring) ? send_again(view, ring, writer, found.run() != Run::kRunning, socket) : Recall::kDone;
+  const bool is_resumed = found.run() != Run::kRunning;
+  Recall outcome = Recall::kDone;
+  if (has_unread(ring)) {
+    outcome = send_again(view, ring, writer, is_resumed, socket);
+  } else if (!is_resumed && socket.has_sent_since(writer.given.load())) {
+    outcome = Recall::kBroken;  // bytes that have been read may have overtaken those
+  }
   if (outcome == Recall::kBroken) socket.reset();
   if (outcome != Recall::kNoRoom) socket.restore_linger();
   writer.set_run(outcome == Recall::kNoRoom ? Run::kPartlyRecalled : Run::kNone);

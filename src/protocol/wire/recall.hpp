@@ -40,6 +40,24 @@ class RecallingSocket {
     }
   }
 
+  // Whether it has taken bytes since `given` said so, and has not failed. As a rule it is one system call.
+  [[nodiscard]] bool has_sent_since(uint32_t earlier) const {
+    tcp_info info{};
+    if (!get(IPPROTO_TCP, TCP_INFO, info) || (static_cast<uint32_t>(info.tcpi_bytes_acked) == earlier &&
+                                              info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0))
+      return false;
+    const std::optional<uint32_t> now = given();
+    return now && *now - earlier > (has_sent_fin() ? 1U : 0U);
+  }
+
+  // No reader then sees a reset that follows.
+  [[nodiscard]] bool has_sent_fin() const {
+    constexpr uint8_t kFinWait1 = 4, kFinWait2 = 5, kLastAck = 9, kClosing = 11;
+    uint8_t state = 0;  // the first field of tcp_info
+    get(IPPROTO_TCP, TCP_INFO, state);
+    return state == kFinWait1 || state == kFinWait2 || state == kLastAck || state == kClosing;
+  }
+
   // Whether a socket map's program gets the socket's sends. TCP's own `sendmsg` refuses a control message
   // that is cut short, and such a program's does not look at it. With no bytes, neither does anything else.
   [[nodiscard]] bool has_send_program() {
