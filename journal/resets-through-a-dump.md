@@ -34,9 +34,9 @@ CRIU reads a socket's options before its state. So no watcher can be in time for
 
 | Option | Verdict |
 |---|---|
-| Flag every open socket, and let the guest work out which were closed at the restore | That is the old guess again |
+| Flag every open socket, and let the guest work out which were closed at the restore | At first we took that for the old guess again. It is now [the last resort](bugs/late_reset_in_unseen_dump_reads_as_eof.md) behind the others |
 | Drop resets from the departure on | Chosen for a VM that leaves as a whole. It only begins the move's blackout early, and [the arrival draws lost resets again](bugs/lost_reset_hangs_reader.md). The table belongs to the worker's netlink socket, so none is left behind |
 | The same for a backup, a pod or the host | Rejected. The programs that stay would lose resets for good from peers outside the fleet |
 | Look again when CRIU is seen to trace the VM's process, or one with a TCP socket | Kept for those, for a plain departure, and for errors from the loopback or a timeout. It is a race, of a look every 4 ms against CRIU's start |
 
-If the agent loses that race, such a late reset [reads as a clean end](bugs/late_reset_in_unseen_dump_reads_as_eof.md), as it does with CRIU and no Nearwire. The old guess covered that for a socket that was neither shared nor shut down.
+If the agent loses that race, a late reset of a half-closed connection [reads as a clean end](bugs/half_closed_reset_in_unseen_dump_reads_as_eof.md), as it does with CRIU and no Nearwire.

@@ -9,6 +9,7 @@
 #include "agent/processes/process.hpp"
 #include "protocol/channel/recall.hpp"
 #include "protocol/wire/refill.hpp"
+#include "protocol/wire/unread_reset.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -93,7 +94,10 @@ void refill_for_heirs(int socket, const SlotEnd& reader) {
   };
   if (const sockaddr nowhere{AF_UNSPEC, {}}; !wire::Refill(socket, Kernel()).deliver(all, send))
     return void(connect(socket, &nowhere, sizeof nowhere));  // which leaves an error
-  if (is_fin) socket_option<int>(socket, SO_ERROR);
+  if (const int off = 0; is_fin) {
+    setsockopt(socket, SOL_SOCKET, wire::kUnreadResetOption, &off, sizeof off);
+    socket_option<int>(socket, SO_ERROR);
+  }
   lock(socket, F_OFD_SETLK, F_UNLCK, wire::kSlotMarks);
 }
 

@@ -29,10 +29,11 @@ bool has_error(int socket) {
   return poll(&entry, 1, 0) == 1 && (entry.revents & POLLERR) != 0;
 }
 
-bool is_closed(int socket) {
+sockets::State state_of(int socket) {
   sockets::State state{};
   socklen_t size = sizeof state;
-  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &size) == 0 && state == sockets::State::kClosed;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &size);
+  return state;
 }
 
 // A zero-copy receive of no bytes shows a FIN in one of two ways. With nothing unread, or a page or more, it
@@ -62,11 +63,30 @@ bool has_fin(int socket) {
   return shows;
 }
 
-// No read reports an error that has come after a FIN.
-void flag_if_reset(int socket) {
-  if (!has_error(socket) || !is_closed(socket) || has_fin(socket)) return;
+void clear_if_was_open(int socket) {
+  if (socket_option<int>(socket, wire::kUnreadResetOption) == 0 ||
+      socket_option<int>(socket, wire::kWasOpenOption) == 0)
+    return;
+  set_option(socket, wire::kUnreadResetOption, 0);
+  set_option(socket, wire::kWasOpenOption, 0);
+}
+
+// No read reports an error that has come after a FIN. A holder may shut the socket down or take its error at
+// any moment, so each flag is followed by another look.
+void flag(int socket) {
+  using enum sockets::State;
+  if (state_of(socket) == kEstablished) {
+    if (socket_option<int>(socket, wire::kUnreadResetOption) != 0) return;
+    set_option(socket, wire::kWasOpenOption, 1);
+    set_option(socket, wire::kUnreadResetOption, 1);
+    if (state_of(socket) == kEstablished) return;
+  } else if (state_of(socket) == kClosed && !has_error(socket)) {
+    return;  // it may be flagged from an earlier move
+  }
+  if (state_of(socket) != kClosed || !has_error(socket) || has_fin(socket)) return clear_if_was_open(socket);
+  set_option(socket, wire::kWasOpenOption, 0);
   set_option(socket, wire::kUnreadResetOption, 1);
-  if (!has_error(socket)) set_option(socket, wire::kUnreadResetOption, 0);  // a holder has just taken it
+  if (!has_error(socket)) set_option(socket, wire::kUnreadResetOption, 0);
 }
 
 // A guest of another version goes on calling, and cannot be told to let go. If the agent has hung up on its
@@ -91,7 +111,7 @@ pid_t flag_unread_resets(const std::set<pid_t>& processes) {
       if (!link.starts_with("socket:") || seen.contains(std::string(link))) return;
       const base::Descriptor socket = lender.borrow(descriptor);
       const int protocol = socket_option<int>(socket.get(), SO_PROTOCOL);
-      if (protocol == IPPROTO_TCP) flag_if_reset(socket.get());
+      if (protocol == IPPROTO_TCP) flag(socket.get());
       if (protocol == 0) clear_if_session(socket.get());
       if (protocol == IPPROTO_TCP && holder == 0) holder = pid;
       if (protocol >= 0) seen.emplace(link);

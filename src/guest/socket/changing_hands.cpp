@@ -15,7 +15,6 @@
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
 #include "protocol/wire/rousing.hpp"
-#include "protocol/wire/unread_reset.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -252,7 +251,7 @@ void hand_over(Socket& socket, Patience& patience) {
   const bool is_empty = queued_bytes(socket.descriptor, FIONREAD) == 0;
   if (is_empty && renew_reset(socket)) return;
   if (is_empty || socket.has(Fact::kWasReset)) return reset_connection(socket, socket.descriptor);
-  set_option(socket.descriptor, SOL_SOCKET, wire::kUnreadResetOption, 1);
+  flag_unread_reset(socket.descriptor);
   set_lasting_mark(socket.descriptor, wire::kInheritedMark);
 }
 

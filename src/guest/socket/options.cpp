@@ -295,6 +295,7 @@ long shut_down(Socket& socket, const Call& call) {
   if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
   expect_true_edge(socket);
   const long result = !is_put_off ? make(call) : how == SHUT_RD ? 0 : sys(SYS_shutdown, call.arg[0], SHUT_WR);
+  if (result == 0 && how != SHUT_RD) expect_clean_close(static_cast<int>(call.arg[0]));
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);
   return has_only_fin ? 0 : result;

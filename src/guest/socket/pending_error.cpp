@@ -47,27 +47,53 @@ void store_stand_in(int descriptor) {
   sys(SYS_recvmmsg, descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
 }
 
+bool is_on(int descriptor, int option) {
+  int value = 0;
+  return get_option(descriptor, SOL_SOCKET, option, value) && value != 0;
+}
+
+bool is_flagged(int descriptor) {
+  return process_barrier() != wire::Reason::kSeccomp && is_on(descriptor, wire::kUnreadResetOption);
+}
+
+void clear_flags(int descriptor) {
+  set_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, 0);
+  set_option(descriptor, SOL_SOCKET, wire::kWasOpenOption, 0);
+}
+
+// A socket that was restored closed has no error, has sent no byte, and has had only CRIU's FIN and ACK.
+bool is_flag_due(int descriptor) {
+  tcp_info info{};
+  return get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+         static_cast<TcpState>(info.tcpi_state) == TcpState::kClosed &&
+         (!is_on(descriptor, wire::kWasOpenOption) ||
+          (info.tcpi_bytes_sent == 0 && info.tcpi_segs_in <= 2 && (poll_now(descriptor, 0) & POLLERR) == 0));
+}
+
 }  // namespace
 
 bool has_unread_reset(int descriptor) {
-  int is_set = 0;
-  return process_barrier() != wire::Reason::kSeccomp &&
-         get_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, is_set) && is_set != 0 &&
-         tcp_state(descriptor) == TcpState::kClosed;
+  return is_flagged(descriptor) && is_flag_due(descriptor);
 }
 
 long take_unread_reset(int descriptor) {
-  if (!has_unread_reset(descriptor)) return 0;
-  set_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, 0);
-  return -ECONNRESET;
+  if (!is_flagged(descriptor)) return 0;
+  const bool is_due = is_flag_due(descriptor);
+  if (is_due || is_on(descriptor, wire::kWasOpenOption)) clear_flags(descriptor);
+  return is_due ? -ECONNRESET : 0;
+}
+
+void flag_unread_reset(int descriptor) {
+  set_option(descriptor, SOL_SOCKET, wire::kWasOpenOption, 0);
+  set_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, 1);
+}
+
+void expect_clean_close(int descriptor) {
+  if (is_flagged(descriptor) && is_on(descriptor, wire::kWasOpenOption)) clear_flags(descriptor);
 }
 
 bool uses_error_queue(int descriptor) {
-  const auto is_on = [=](int option) {
-    int value = 0;
-    return get_option(descriptor, SOL_SOCKET, option, value) && value != 0;
-  };
-  return is_on(SO_ZEROCOPY) || is_on(SO_TIMESTAMPING);
+  return is_on(descriptor, SO_ZEROCOPY) || is_on(descriptor, SO_TIMESTAMPING);
 }
 
 // This option shows the FIN, and leaves the error alone.

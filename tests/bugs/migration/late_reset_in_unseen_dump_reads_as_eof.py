@@ -1,29 +1,16 @@
 #!/usr/bin/python3
-# Status: open
-# Fault: A connection is reset after a `vm depart` without `--images`, and the agent stands still while CRIU dumps its program. It reads a clean end of file after the restore, as without Nearwire.
-# Harm: bytes
-# Rank: 70
-# Why: CRIU loses the error, and tells nobody when it begins.
+# Status: fixed
+# Ringless: It checks what a move does to the kernel's connections, which needs no ring.
 # Needs: debian-kernel
-"""As dump_confuses_ends_of_connections, but nobody announces the dump. In `control` the agent runs, and notices CRIU."""
+"""As dump_confuses_ends_of_connections, but nobody announces the dump, and the agent stands still during it. A connection
+that ends cleanly meanwhile or afterwards must give no error, and none may be given twice.
+"""
 
 import os
-import signal
-from pathlib import Path
 
-from rig.two_vms import CONTROL
-from scenarios.ended_connections import abort_the_last, conclude, dump_and_restore, host
+os.environ["LATE_ENDS"] = "late-abort-that-was-read late-finish late-shut-finish late-kept"
+from rig.two_vms import CONTROL  # noqa: E402
+from scenarios.ended_connections import conclude, move_unannounced  # noqa: E402
 
-worker = int(Path(f"/proc/{host.agent.pid}/task/{host.agent.pid}/children").read_text().split()[0])
-host.nearwire("vm depart b")
-abort_the_last()
-agent = [] if CONTROL else [host.agent.pid, worker]
-for pid in agent:
-    os.kill(pid, signal.SIGSTOP)
-try:
-    dump_and_restore()
-finally:
-    for pid in reversed(agent):
-        os.kill(pid, signal.SIGCONT)
-host.nearwire("vm arrive b")
+move_unannounced(stops_agent=not CONTROL)
 conclude()

@@ -1,7 +1,12 @@
-"""A client in VM b with connections that its server has ended in each way, and one more that the server aborts on request."""
+"""A client in VM b with connections that its server has ended in each way, and more that the server ends on request.
+
+LATE_ENDS in the environment names some of the optional ones.
+"""
 
 import os
+import signal
 import subprocess
+from pathlib import Path
 
 from rig.two_vms import PYTHON, A, Host, line, tell, verdict, within
 
@@ -14,14 +19,24 @@ ENDS = {
     "long-close": "9000 EOF EOF",
     "late-abort": "4 ECONNRESET EOF",
 }
+OPTIONAL = {
+    "late-abort-that-was-read": "0 EOF EOF",
+    "late-finish": "4 EOF EOF",
+    "late-shut-finish": "4 EOF EOF",
+    "late-shut-abort": "4 ECONNRESET EOF",
+    "late-kept": "4 EOF EOF",  # The client shuts it down after the restore, and the server then closes it.
+}
+ENDS |= {name: OPTIONAL[name] for name in os.environ.get("LATE_ENDS", "").split()}
 SERVER = """import socket, struct, sys
-door = socket.create_server(("", 7000)); print("up")
+door = socket.create_server(("", 7000)); print("up"); late = {}
+def abort(c): c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); c.close()
 for name in sys.argv[1:]:
     c = door.accept()[0]; c.sendall(bytes(9000 if "long" in name else 4)); c.recv(1)
     if "close" in name: c.shutdown(socket.SHUT_WR), c.recv(1)
-    if "late" in name: input()
-    c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); c.close()
-print("aborted"); input()"""
+    late.update({name: c}) if "late" in name else abort(c)
+input(); kept = late.pop("late-kept", None)
+for name, c in late.items(): abort(c) if "abort" in name else c.close()
+print("aborted"); kept and (kept.recv(1), kept.close()); input()"""
 CLIENT = f"""import contextlib, errno, os, select, socket, sys, time
 os.chdir(sys.argv[1]); held = []
 def await_(c, event=0): events = select.poll(); events.register(c, event); events.poll()
@@ -37,9 +52,18 @@ for name in sys.argv[2:]:
     held.append(c := socket.create_connection(("{A}", 7000))); c.recv(9000 if "long" in name else 4, socket.MSG_PEEK | socket.MSG_WAITALL); c.send(b".")
     if "close" in name: await_(c, select.POLLRDHUP), c.send(b".")
     while "late" not in name and state(c) != 7: time.sleep(.01)
-    if "read" in name: read_all(c)
+    if name == "abort-that-was-read": read_all(c)
+    if "shut" in name: c.shutdown(socket.SHUT_WR)
+named = dict(zip(sys.argv[2:], held))
 os.mkdir("ended")
+if c := named.get("late-abort-that-was-read"):
+    while state(c) != 7: time.sleep(.1)
+    read_all(c)
+os.mkdir("taken")
 while not os.path.exists("go"): time.sleep(.1)
+if c := named.get("late-kept"):
+    c.shutdown(socket.SHUT_WR)
+    while state(c) != 7: time.sleep(.01)
 os.symlink(",".join(map(read_all, held)), "read")"""
 
 host = Host()
@@ -54,6 +78,7 @@ assert within(120, (folder / "ended").exists)
 def abort_the_last():
     tell(server)
     assert line(server) == "aborted"
+    assert within(120, (folder / "taken").exists)
 
 
 def criu(words):
@@ -67,6 +92,22 @@ def dump_and_restore():
     criu(f"dump -t {client.pid}")
     client.wait()
     criu("restore -d")
+
+
+def move_unannounced(stops_agent):
+    """The late ends come between a plain departure and a dump."""
+    worker = int(Path(f"/proc/{host.agent.pid}/task/{host.agent.pid}/children").read_text().split()[0])
+    host.nearwire("vm depart b")
+    abort_the_last()
+    agent = [host.agent.pid, worker] * stops_agent
+    for pid in agent:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        dump_and_restore()
+    finally:
+        for pid in reversed(agent):
+            os.kill(pid, signal.SIGCONT)
+    host.nearwire("vm arrive b")
 
 
 def conclude():
