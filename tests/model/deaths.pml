@@ -4,10 +4,11 @@
 // may move the socket to another descriptor, half-close, read and close. The agent may be late by any amount.
 //
 // Nobody takes a living reader's socket over, the writer is told of a reset only if no holder is left, and a
-// holder that waits gets the byte.
+// holder that waits gets the byte. The agent vouches for a FIN only if a holder has asked for it.
 
 bit parent_lives = 1, has_hung_up, has_forked, child_holds, has_moved;
 bit has_fin;    // the reader's kernel has sent one
+bit has_shut;   // and not for its last close
 bit is_marked = 1;  // kRingsMark on the reader's socket, for which its child waits
 bit has_run = 1, is_frozen, is_sent, is_read;
 bit is_dead;    // Desk::kDied
@@ -23,7 +24,7 @@ active proctype parent() {
   do
   :: atomic { !has_forked && !has_hung_up -> has_forked = 1; child_holds = 1 }
   :: has_hung_up = 1
-  :: has_fin = 1
+  :: atomic { has_fin = 1; has_shut = 1 }
   :: atomic { parent_lives = 0; has_hung_up = 1; has_fin = has_fin || !child_holds; break }
   :: has_hung_up && !child_holds ->
      atomic { !is_frozen || is_sent -> is_read = 1 };
@@ -38,7 +39,7 @@ end_unborn:
 end_idle:
   has_hung_up;
   !is_marked;
-  if :: has_fin = 1 :: skip fi;
+  if :: atomic { has_fin = 1; has_shut = 1 } :: skip fi;
   if :: is_sent || is_read -> is_read = 1 :: skip fi;
   atomic { child_holds = 0; has_fin = has_fin || !parent_lives }
 }
@@ -90,4 +91,20 @@ end_idle:
   :: else
   fi;
   assert(is_sent || is_read || !IS_HELD)
+}
+
+// Fate::kHalfClosed.
+active proctype voucher() {
+#ifdef BUG_LOOK_FOR_HEIR_BEFORE_FIN
+end_idle:
+  is_dead && child_holds;
+end_no_fin:
+  has_fin;
+#else
+end_idle:
+  is_dead && has_fin;
+end_no_heir:
+  child_holds;
+#endif
+  assert(has_shut)
 }

@@ -16,6 +16,7 @@ def test_no_state_breaks_a_promise(tmp_path):
         ("A_FIN_IS_A_DEATH", "assertion violated"),
         ("A_DEATH_IS_A_LOSS", "assertion violated"),
         ("NO_RECALL_BEHIND_A_FIN", "assertion violated"),
+        ("LOOK_FOR_HEIR_BEFORE_FIN", "assertion violated"),
         ("LOOK_AT_ONE_NUMBER", "invalid end state"),
     ],
 )

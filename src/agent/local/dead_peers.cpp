@@ -1,5 +1,6 @@
 #include "agent/local/dead_peers.hpp"
 
+#include <fmt/format.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -22,7 +23,7 @@ using channel::Run;
 
 constexpr std::chrono::milliseconds kFirstPause{200};
 constexpr std::chrono::milliseconds kLongestPause{1000};
-constexpr int kMostRounds = 120;  // TCP gives up on a dead process's FIN sooner
+constexpr std::chrono::minutes kLongestDrawing{2};  // TCP gives up on a dead process's FIN sooner
 
 int state_of(int socket) {
   tcp_info info{};
@@ -45,19 +46,51 @@ bool has_outlived_it(const PeersVm& vm) {
   return vm.pid != 0 ? lives(vm.pid) : std::ranges::any_of(Residents::shared(vm.netns).tasks(), lives);
 }
 
+// While the bytes that a dead peer has left unread do not reach its kernel, nothing on the connection tells an
+// heir's half-close from the last holder's end.
+bool may_need_word_on_fin(const SlotEnd& end) {
+  return end.peer().may_have_heir() && channel::has_unread(end.outgoing());
+}
+
+bool is_held_in(ino_t netns, uint32_t inode) {
+  const std::string wanted = fmt::format("socket:[{}]", inode);
+  return std::ranges::any_of(Residents::shared(netns).tasks(), [&](pid_t task) {
+    bool holds = false;
+    Process(task).each_descriptor([&](int, std::string_view link) { holds |= link == wanted; });
+    return holds;
+  });
+}
+
+enum class Fin { kNeedsNoWord, kAwaited, kCame };
+
+Fin look_for_fin(int socket, const SlotEnd& end) {
+  const int state = state_of(socket);
+  int queued = 0;
+  ioctl(socket, SIOCOUTQ, &queued);
+  if (state == TCP_CLOSE || (queued == 0 && end.shared().run() == Run::kNone)) return Fin::kNeedsNoWord;
+  return state > TCP_FIN_WAIT2 ? Fin::kCame : Fin::kAwaited;
+}
+
 struct Drawing {
   std::weak_ptr<Session> session;
   std::shared_ptr<const Process> process;
   std::weak_ptr<ChannelFile> file;
   std::vector<SlotEnd> ends;
+  std::vector<SlotEnd> beside_heirs;  // see may_need_word_on_fin
   std::optional<PeersVm> peers_vm;
-  int rounds = 0;
+  Clock::duration paused{};
+
+  [[nodiscard]] bool is_over() const { return ends.empty() && beside_heirs.empty(); }
 
   // A living peer may yet be found dead while the seal lasts. After a crash, crash detection takes over.
   void draw() {
     const std::shared_ptr<ChannelFile> kept = file.lock();
     const uint32_t state = kept ? kept->memory().header.state.load() : Header::kCrashed;
-    if ((state & Header::kCrashed) != 0 || session.expired() || ++rounds > kMostRounds) return ends.clear();
+    if ((state & Header::kCrashed) != 0 || session.expired() || paused > kLongestDrawing)
+      return ends.clear(), beside_heirs.clear();
+    std::erase_if(beside_heirs, [&](const SlotEnd& end) {
+      return !is_in_slot(end) || (end.has_peer_died() ? !awaits_fin(end) : (state & Header::kSealed) != 0);
+    });
     std::erase_if(ends, [state](const SlotEnd& end) {
       return !is_in_slot(end) || end.peer().run() == Run::kNone ||
              ((state & Header::kSealed) != 0 && !is_owed_a_reset(end));
@@ -67,6 +100,18 @@ struct Drawing {
       const Lender lender(process->pid());
       std::erase_if(ends, [&](const SlotEnd& end) { return is_owed_a_reset(end) && !draw(lender, end); });
     });
+  }
+
+  // The search comes after the FIN, and with no loan.
+  [[nodiscard]] bool awaits_fin(const SlotEnd& end) const {
+    Fin fin = Fin::kNeedsNoWord;
+    with_own_descriptors([&] {
+      with_loan(Lender(process->pid()), end, [&](int socket) { fin = look_for_fin(socket, end); });
+    });
+    if (fin == Fin::kCame && is_held_in(peers_vm->netns, end.peer().shared_inode.load()) && is_in_slot(end) &&
+        !end.peer().is_fin_a_reset())
+      end.peer().fate.store(Fate::kHalfClosed);
+    return fin == Fin::kAwaited;
   }
 
   // False if it needs no more.
@@ -87,12 +132,13 @@ void draw_after(asio::io_context& loop, Clock::duration pause, std::shared_ptr<D
   timer->async_wait([&loop, pause, timer, work = std::move(work)](std::error_code) {
     const std::shared_ptr<Session> session = work->session.lock();
     if (!session || !session->pager()) return;
-    session->site().errands.add([work] { work->draw(); },
-                                [&loop, pause, work](const auto&) {
-                                  if (!work->ends.empty())
-                                    draw_after(loop, std::min<Clock::duration>(2 * pause, kLongestPause),
-                                               work);
-                                });
+    work->paused += pause;
+    const auto go_on = [&loop, pause, work](const auto&) {
+      // A guest waits a second for the word on a FIN.
+      const Clock::duration longest = work->beside_heirs.empty() ? kLongestPause : kFirstPause;
+      if (!work->is_over()) draw_after(loop, std::min(2 * pause, longest), work);
+    };
+    session->site().errands.add([work] { work->draw(); }, go_on);
   });
 }
 
@@ -129,11 +175,14 @@ void draw_reset(int socket) try {
 
 void draw_lost_resets(asio::io_context& loop, Session& session, std::weak_ptr<ChannelFile> file,
                       std::vector<SlotEnd> ends, std::optional<PeersVm> peers_vm) {
+  std::vector<SlotEnd> beside_heirs;
+  if (peers_vm && peers_vm->netns != 0)
+    std::ranges::copy_if(ends, std::back_inserter(beside_heirs), may_need_word_on_fin);
   std::erase_if(ends, [](const SlotEnd& end) { return end.peer().run() == Run::kNone; });
-  if (ends.empty()) return;
+  if (ends.empty() && beside_heirs.empty()) return;
   draw_after(loop, kFirstPause,
              std::make_shared<Drawing>(Drawing{session.weak_from_this(), session.shared_process(),
-                                               std::move(file), std::move(ends), peers_vm}));
+                                               std::move(file), std::move(ends), std::move(beside_heirs), peers_vm}));
 }
 
 }  // namespace nearwire::agent

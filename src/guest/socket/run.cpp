@@ -119,7 +119,8 @@ bool is_dead_readers_answer_late(const Socket& socket, int descriptor) {
     return false;
   const auto state = static_cast<TcpState>(info.tcpi_state);
   return !peers_stream_has_ended(state) ||
-         (state != TcpState::kClosed && peers_end(socket).may_have_heir() && !has_written_behind_end(socket));
+         (state != TcpState::kClosed && peers_end(socket).may_have_heir() &&
+          peers_end(socket).fate.load() != channel::Fate::kHalfClosed && !has_written_behind_end(socket));
 }
 
 // For bytes that have been recalled unread.

@@ -51,6 +51,7 @@ struct RunWord {
 //   Came     Ending       Fate         And                                           Stands for
 //   a FIN    kFinIsReset  any                                                        a reset
 //   a FIN    any          kFinIsReset                                                a reset
+//   a FIN    any          kHalfClosed                                                a FIN
 //   a FIN    any          any          the end died on bytes in its ring             a reset
 //   a reset  kResetIsFin  any          the end had read all                          a FIN
 //   a reset  kPlain       kKilled      the end died in a run, and had read all       a FIN
@@ -70,6 +71,7 @@ enum class Fate : uint8_t {
   kKilled,      // its reset came with the death, or it had no heir and its VM has outlived it
   kInDoubt,     // a reset may be an heir's, or come from the next run of a crashed VM
   kFinIsReset,  // as for an Ending, in the agent's recall
+  kHalfClosed,  // an heir still had the socket after its FIN
 };
 
 // A flag is set if it is not 0.
