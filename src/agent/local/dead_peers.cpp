@@ -46,8 +46,8 @@ bool has_outlived_it(const PeersVm& vm) {
   return vm.pid != 0 ? lives(vm.pid) : std::ranges::any_of(Residents::shared(vm.netns).tasks(), lives);
 }
 
-// While the bytes that a dead peer has left unread do not reach its kernel, nothing on the connection tells an
-// heir's half-close from the last holder's end.
+// While the bytes that a dead peer has left unread do not reach its kernel, nothing on the connection tells
+// an heir's half-close from the last holder's end.
 bool may_need_word_on_fin(const SlotEnd& end) {
   return end.peer().may_have_heir() && channel::has_unread(end.outgoing());
 }
@@ -180,9 +180,10 @@ void draw_lost_resets(asio::io_context& loop, Session& session, std::weak_ptr<Ch
     std::ranges::copy_if(ends, std::back_inserter(beside_heirs), may_need_word_on_fin);
   std::erase_if(ends, [](const SlotEnd& end) { return end.peer().run() == Run::kNone; });
   if (ends.empty() && beside_heirs.empty()) return;
-  draw_after(loop, kFirstPause,
-             std::make_shared<Drawing>(Drawing{session.weak_from_this(), session.shared_process(),
-                                               std::move(file), std::move(ends), std::move(beside_heirs), peers_vm}));
+  draw_after(
+      loop, kFirstPause,
+      std::make_shared<Drawing>(Drawing{session.weak_from_this(), session.shared_process(), std::move(file),
+                                        std::move(ends), std::move(beside_heirs), peers_vm}));
 }
 
 }  // namespace nearwire::agent

@@ -27,7 +27,8 @@ void judge_dead_peer(int socket, const SlotEnd& end, const PeersVm* peers_vm);
 void draw_reset(int socket);
 
 // On the loop. Does both for those of the session's ends whose peers turn out dead, until their sockets have
-// closed. It also vouches for their heirs' half-closes (Fate::kHalfClosed). It keeps neither the session nor the channel.
+// closed. It also vouches for their heirs' half-closes (Fate::kHalfClosed). It keeps neither the session nor
+// the channel.
 void draw_lost_resets(asio::io_context& loop, Session& session, std::weak_ptr<ChannelFile> file,
                       std::vector<SlotEnd> ends, std::optional<PeersVm> peers_vm);
 

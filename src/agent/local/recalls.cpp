@@ -58,7 +58,8 @@ class BorrowedSocket : public wire::RecallingSocket<Kernel> {
   void reset() const {
     const sockaddr nowhere{AF_UNSPEC, {}};
     const bool is_behind_fin = has_sent_fin();
-    if (connect(socket_, &nowhere, sizeof nowhere) != 0 || is_behind_fin) writer_.fate.store(channel::Fate::kFinIsReset);
+    if (connect(socket_, &nowhere, sizeof nowhere) != 0 || is_behind_fin)
+      writer_.fate.store(channel::Fate::kFinIsReset);
     shutdown(socket_, SHUT_RDWR);
   }
 

@@ -34,8 +34,9 @@ void note(const std::string& vm, Clock::time_point LastEnds::*which) {
   const Clock::time_point now = vms[vm].*which = Clock::now();
   if (now < tidied + kKept) return;
   tidied = now;
-  std::erase_if(vms,
-                [now](const auto& each) { return std::max(each.second.success, each.second.failure) + kKept < now; });
+  std::erase_if(vms, [now](const auto& each) {
+    return std::max(each.second.success, each.second.failure) + kKept < now;
+  });
 }
 
 }  // namespace
