@@ -53,9 +53,9 @@ void release_threads(pid_t process, const Cores& taken, const Cores& seats, cons
     syscall(SYS_sched_getattr, thread, &policy, sizeof policy, 0);
     // The program may have pinned another of its threads to the same core.
     if (policy.kind != SCHED_BATCH) continue;
-    sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
     policy.leave_home();
     syscall(SYS_sched_setattr, thread, &policy, 0);
+    sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
   }
 }
 

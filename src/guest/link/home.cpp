@@ -203,8 +203,7 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
     return stay_away(now);
   }
   if (cores.empty() || !cores.lies_within(present)) return;
-  const Policy policy = policy_of(0);
-  if (!is_default(policy)) return stay_away(now);
+  if (!is_default(policy_of(0))) return stay_away(now);
   add_resident(thread, sys(SYS_gettid), seat);
   if (seat != HomeState::kNoSeat) {
     mailbox->home.seats.add(seat);
@@ -214,7 +213,9 @@ void move_in(Thread& thread, const Cores& cores, int seat, int64_t now) {
   if (!set_affinity(0, cores)) return stay_away(now);
   // A short slice would only cut up the batches of a full host, or of a seat's pair.
   const uint64_t slice = household.is_overfull || has_seat(thread) ? 0 : Policy::kSliceAtHome;
-  set_policy(0, {.kind = SCHED_BATCH, .niceness = policy.niceness, .slice = slice});
+  // The call also writes the niceness, which someone may have changed while the move waited for its core.
+  if (const Policy policy = policy_of(0); policy.kind == SCHED_OTHER)
+    set_policy(0, {.kind = SCHED_BATCH, .flags = policy.flags, .niceness = policy.niceness, .slice = slice});
   // An agent that has ended the home meanwhile may have looked for this thread too soon.
   const wire::Home& shared = mailbox->home;
   if (shared.plan.load() == 0 || !cores.lies_within(has_seat(thread) ? shared.seats : shared.taken))

@@ -8,19 +8,14 @@ late. It must have all of its cores as it begins that turn.
 Control: the worker has no home.
 """
 
-import ctypes
 import os
 import signal
-import subprocess
-import tempfile
-import threading
 import time
 
 from rig.commands import until
 from rig.roles import CONTROL, Missed, NotSetUp, accepted, address, connected, hear, play_role_if_asked
 from rig.roles import run, start, tell
-
-CLONE_NEWNS = 0x20000
+from scenarios.idle_cores import show_cores_as_idle
 
 
 def field(process, name):
@@ -46,24 +41,6 @@ def client(host):
     peer.send(b"H")
     print("sent")
     input()
-
-
-def show_cores_as_idle():
-    """Nobody gets a home on busy cores. So the lab sees a /proc/stat of our own."""
-    file = tempfile.NamedTemporaryFile()
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
-    subprocess.run(["mount", "--make-rslave", "/"], check=True)
-    subprocess.run(["mount", "--bind", file.name, "/proc/stat"], check=True)
-
-    def count():
-        while True:
-            cores = ["", *os.sched_getaffinity(0)]
-            lines = [f"cpu{core} 0 0 0 {time.monotonic_ns():20} 0 0 0 0\n" for core in cores]
-            os.pwrite(file.fileno(), "".join(lines).encode(), 0)
-            time.sleep(0.05)
-
-    threading.Thread(target=count, daemon=True).start()
-    return file
 
 
 def main():
