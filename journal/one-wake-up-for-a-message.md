@@ -49,7 +49,7 @@ Ringers now only count themselves. That was not timed alone, and would be about 
 ## Results
 
 Three runs on a quiet KVM guest with 32 cores. Each had four scenarios side by side on 8 cores each, in ten turns, with fresh seeds and TCP's peak given. "Before" is e8c3bd52.
-"After" is the commit "Look at the sets' lanes ten times a second at most", which claims after 4 reads. "16 reads" is the same with that one number changed, as it is now. The later fix for [a socket in two sets](bugs/socket_in_two_sets_loses_its_ring.md) was not timed.
+"After" is the commit "Look at the sets' lanes ten times a second at most", which claims after 4 reads. "16 reads" is the same with that one number changed, as it is now. The later fix for [a socket in two sets](bugs/socket_in_two_sets_loses_its_ring.md) was not timed. With it, HAProxy made 4,835 waits in 2 s on busy cores, against 4,266 without it and 3,534 on TCP. Before the rule it made 12,082, in another run.
 
 | Gain at 40% | Sockmap | No homes, before | After | 16 reads | Homes, before | After |
 |---|---|---|---|---|---|---|

@@ -8,7 +8,7 @@ namespace {
 bool has_settled_socket(const EpollSet& set, const Mapping& mapping) {
   bool is_found = false;
   mapping.sockets.for_each([&](Socket& socket) {
-    if (is_found || !socket.offering.has_sought_lane) return;
+    if (is_found || !is_settled(socket)) return;
     const Locked watched(socket.watches_lock);
     for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target)
       is_found |= watch->set == &set;

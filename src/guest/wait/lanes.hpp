@@ -17,6 +17,11 @@ inline uint32_t lane_of(const EpollSet& set) {
   return 1 + set.slab.index % kSleepersLanes;
 }
 
+// It has sought its lane, and has left the slot that was out of it.
+inline bool is_settled(const Socket& socket) {
+  return socket.offering.has_sought_lane && !socket.offering.is_out_of_lane;
+}
+
 // With no lock held, for a set that has often been woken for nothing. For some seconds from now, every set
 // keeps to its lane.
 [[gnu::cold]] void keep_sets_to_lanes(const EpollSet& woken);

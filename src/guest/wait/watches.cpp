@@ -227,8 +227,7 @@ bool prepare_set(EpollSet& set, Socket& socket, uint32_t events) {
   if (kernel_tells_all(socket)) return false;
   set.has_one_shots |= (events & EPOLLONESHOT) != 0;
   if (socket.slot.load() != nullptr) {
-    const bool is_refused = !socket.offering.has_sought_lane &&
-                            !set.mappings.has(index_of(*socket.mapping)) &&
+    const bool is_refused = !is_settled(socket) && !set.mappings.has(index_of(*socket.mapping)) &&
                             is_out_of_lane(set, *socket.mapping);
     if (!is_refused && listen_to(set, *socket.mapping)) return true;
     if (is_refused) socket.offering.is_out_of_lane = true;
