@@ -33,7 +33,7 @@ Four labs ran side by side on an otherwise idle machine. Each cell has the mean 
 | 5% local, on 4 cores | 1.12; 0.95 (1.19) | 1.13; 0.91 (1.01) | 1.05; 1.05 (1.16) | | All four: 1.01; 0.76 (0.87) | 0.96; 0.84 (1.16) |
 
 - **Short slices cost nothing, and trim the worst windows.** They are kept. The row of 60 VMs is the exception, on five shared cores, and we did not trace it.
-- **The canary lost.** It gave the chain its shortest worst window on single cores, but took 4 to 14% of the gain, since it wakes seven idle cores a thousand times a second. It cannot see a queue of short turns either.
+- **The canary lost.** It gave the chain its shortest worst window on single cores, but took up to 14% of the gain, since it wakes seven idle cores a thousand times a second. It cannot see a queue of short turns either.
 - **Confinement only while asleep lost.** Larkspur had 2.12; 1.29 (1.90). Two more system calls a turn cost over a quarter of the gain, and a thread that waits in a queue is still confined, since it has not yet run.
 - **A small shared home is not worth its rules.** With short slices, the dense host had 1.40; 1.10 on five cores and 1.28; 0.67 on seven. On all eight it had 1.23; 1.15, probably since the agent then runs among the services.
 - **Larkspur's third core buys the tail.** With short slices, two single cores gave 2.87; 1.09, and three 2.63; 0.60. The p99 comes first, so single cores are now half idle too.
@@ -61,6 +61,52 @@ The one party that is sure to run during a burst is each worker, as its turn beg
 So **a thread now steps out at its first late turn,** and the kernel's idle balancing takes it from there. It stays out for twenty times the delay, so a burst that comes again finds it free.
 
 The first few workers of a burst are not late. The agent releases those: a process that has missed a review, and then uses 1 ms of CPU time. That one rule replaces a share of 0.2 cores for event loops and a count of milliseconds for threaded processes, and it covers seats.
+
+## Against the old rules, from a cold start
+
+TCP, commit 32ce9088 and the same with "Make homes give way within a burst" took turns in shuffled order, with fresh seeds. Four scenarios ran side by side. No run is left out, and the dense host warmed up for only 9 s.
+The machine ran nothing else, but its cores waited 72 s for their host in 460 s, against 11 s in the grid. So single tails are rough.
+
+| Work | The old rules | The new | Goal |
+|---|---|---|---|
+| Larkspur at 40% | 2.67; 0.75, 2.48; 0.56, 2.57; 0.78, 2.65; 0.74 | 2.02; **11.0**, 2.19; 0.43, 2.23; 0.83, 2.31; 0.32 | 3.0; 0.9 |
+| At 10%: the median of seven, and the worst p99 | 1.70; 0.81 (5.64) | 1.49; 0.68 (1.67) | |
+| With 50 µs of work, of six | 1.33; 0.49 (0.63) | 1.34; 0.47 (0.60) | 1.3; 1.0 |
+| The dense host | 1.07; 3.56, 1.21; 1.06, 1.09; 2.15 | 1.02; 1.97, 1.14; 1.66, 1.11; 0.94 | 1.6; 1.0 |
+| The stock shop | 1.09; 1.59 | 0.99; 1.14 | 1.15; 1.0 |
+| The chain of six | 1.48; 0.34, 1.45; 1.64 | 1.11; 0.78, 1.62; 1.47 | 1.3; 1.0 |
+| JVMs | 1.30; 0.97, 1.24; 1.09 | 1.26; 1.00, 1.24; 1.08 | |
+| Node | 1.11; 2.95, 1.33; 2.25 | 1.19; 0.80, 1.15; 0.85 | |
+| 5% local, on 4 cores | 0.85; 4.95, 0.95; 1.16 | 0.95; 1.20, 0.89; 1.80 | 0.98; 1.1 |
+| Larkspur at peak, of six | 8.02; 0.11 (0.14) | 7.36; 0.13 (0.23) | |
+
+**Node's tail is under TCP's in both runs. The dense host's and the stock shop's are mostly shorter than before, and still over TCP's. Larkspur pays 12 to 15% of its gain.** Only the work of 50 µs meets both of its goals in every run.
+
+Larkspur took four cores at 40%, and lost 8% at peak. So a second commit, "Let a home's wait be one wake-up, and spare a full host the short slices", allows 30 µs in place of 25, and cores that are 50% busy in place of 45%.
+It also gives a full mesh every core before it tries anything else. **It was timed only on an overloaded machine.** There the peak gained 5.46 and 5.94 against the old rules' 6.65 and 5.54.
+At 40% it had 1.85; 7.20, 2.22; 4.91, 1.66; 3.03 and 1.94; 0.51, against 1.70; 5.54, 2.02; 0.45, 2.16; 0.73 and 1.91; 0.58.
+
+**Those long tails of Larkspur were not traced.** With the runs of a limit of 2 ms, 5 of 12 new runs had a p99 of over 3, and 1 of 8 old ones. A stall of 50 ms on any one home is enough for that, and three or four homes meet more stolen time than two.
+That is a guess, and the new rules may be at fault. Two more rounds met other work on the same cores. In them the tail was as long with the default slice, and the old rules again had the shortest.
+
+**What each way of stepping out gains by itself could not be measured in a steady load.** [A second patch](alternatives/the-tail/second-switches.patch) turned each off, for eight windows of the chain.
+
+| The chain of six | Gain | Median p99 | The two worst |
+|---|---|---|---|
+| The new rules | 1.30 | 0.96 | 1.16, 1.51 |
+| Threaded programs never step out | 1.32 | 0.89 | 1.65, 4.05 |
+| The agent looks only at each plan | 1.33 | 0.93 | 4.18, 4.79 |
+| Nobody steps out | 1.35 | 0.91 | 1.17, 4.83 |
+| Neither of those two | 1.32 | 1.03 | 1.13, 1.18 |
+| A turn is late after 2 ms | 1.37 | 0.98 | 1.17, 1.35 |
+
+The planner now has 17 constants for 18. The guest's count of late turns is gone, and the agent has one rule for computing where it had two.
+
+## What stands in the way
+
+- **The gain of a small home is the queue itself.** Larkspur has 2.9 on two cores, 2.6 on three and 1.95 on all eight, with a p99 of 1.0, 0.6 and 0.4. No design here moved that line by much.
+- **Nothing in user space can free a queued thread within a short burst.** It cannot act before it runs, and a watcher that is quick enough costs up to 14%. That needs a soft affinity in the kernel, as a `sched_ext` scheduler could give. Our kernel has none.
+- **The dense host's tail is now its deploy,** on [TCP too](where-a-dense-hosts-time-goes.md). Its gain is bounded by the cost of a cold turn: no shape passed 1.40.
 
 ## Reference: the rules of homes
 

@@ -20,9 +20,8 @@ constexpr auto kPlanInterval = std::chrono::milliseconds(100);
 // A process that has not waited for rings during this many plans loses its home.
 constexpr uint32_t kMostUnseenPlans = 10;
 constexpr std::chrono::nanoseconds kReviewInterval{wire::Home::kReviewInterval};
-// A process that has missed a review, and then uses this many seconds of
-// CPU time, is in a long computation, where it cannot notice that it shares its core. The limit
-// is so low because any number of them may share that core.
+// A process that has missed a review, and then uses this many seconds of CPU time, is in a long computation.
+// There it cannot notice that it shares its core. The limit is so low because any number may share that core.
 constexpr double kComputing = 1e-3;
 // That is checked at each plan, and this often where few cores are at stake.
 constexpr auto kGlanceInterval = kReviewInterval / 2;
