@@ -1,14 +1,8 @@
-#!/usr/bin/python3
-# Status: open
-# Fault: A reload takes about 13 s of CPU time on a host with 120,000 idle connections, which is twenty times as much as with a tenth of them.
-# Harm: operations
-# Rank: 33
-# Why: A new worker asks the kernel about every silent socket, and each search seems to take longer in a larger table.
-# Tries: 0
-"""An agent is reloaded with 12,000 idle connections between its VMs, and again with 120,000. The second reload should
-take about ten times the CPU time of the first, and under fifteen times.
+#!/usr/bin/python3 -B
+"""An agent is reloaded with 12,000 idle connections between its VMs, and again with 120,000. The second
+reload should take about ten times the CPU time of the first, and under fifteen times.
 
-In `control` there are 800 connections at both.
+Usage: NEARWIRE=build/bin/nearwire measure_reloads.py
 """
 
 import json
@@ -17,8 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-from rig.lab import conclude_in_lab, lab
-from rig.pair import CONTROL, End, nw, obey
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+
+from rig.lab import conclude_in_lab, lab  # noqa: E402
+from rig.pair import End, nw, obey  # noqa: E402
 
 PAIRS, PORTS = 8, 8
 
@@ -37,13 +33,15 @@ def seconds_until_calm(action):
 def main():
     pairs, address = [(End("vm0"), End(f"vm{1 + each}")) for each in range(PAIRS)], lab("addr", "vm0")
     for server, client in pairs:
-        server(f"held, listeners = [], [socket.create_server(('', 0), backlog=4096) for _ in range({PORTS})]\n0")
+        listener = "socket.create_server(('', 0), backlog=4096)"
+        server(f"held, listeners = [], [{listener} for _ in range({PORTS})]\n0")
         client(f"held, ports = [], {server('[each.getsockname()[1] for each in listeners]')}\n0")
     costs = []
-    for more in (100, 0) if CONTROL else (1500, 13500):
+    for more in 1500, 13500:
         for server, client in pairs:
             server.tell(f"held += [listeners[k % {PORTS}].accept() for k in range({more})]\n0")
-            client(f"held += [socket.create_connection(({address!r}, ports[k % {PORTS}])) for k in range({more})]\n0")
+            connection = f"socket.create_connection(({address!r}, ports[k % {PORTS}]))"
+            client(f"held += [{connection} for k in range({more})]\n0")
             server.hear()
         seconds_until_calm(lambda: None)
         costs.append(seconds_until_calm(lambda: nw("agent", "reload")))
