@@ -68,6 +68,12 @@ void Intake::remove(Vm vm, wire::Mailbox& mailbox) {
   if (processes.size() == 0) vms_.erase(vm);
 }
 
+void Intake::take_in_again(Vm vm, wire::Mailbox& mailbox) {
+  remove(vm, mailbox);
+  add(vm, mailbox, false);
+  if (!is_crowded_ && !is_let_in(vm, mailbox)) mailbox.busy_from.store(UINT32_MAX);
+}
+
 bool Intake::is_let_in(Vm vm, wire::Mailbox& mailbox) const {
   const auto found = vms_.find(vm);
   return found != vms_.end() && found->second.let_in.contains(&mailbox);

@@ -28,6 +28,8 @@ class Intake {
   // The mailbox must stay until `remove`. A process that may have channels has been paid for.
   void add(Vm vm, wire::Mailbox& mailbox, bool may_have_channels);
   void remove(Vm vm, wire::Mailbox& mailbox);
+  // At the end of an operator's switch. The process waits for its turn however busy it is, since all may be.
+  void take_in_again(Vm vm, wire::Mailbox& mailbox);
   [[nodiscard]] bool is_let_in(Vm vm, wire::Mailbox& mailbox) const;
 
  private:

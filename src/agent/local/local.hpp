@@ -71,7 +71,6 @@ class Local : Session::Handler {
   Session& begin_session(Site& site, Session::Greeting greeting);
   void greet(Site& site, Session::Greeting greeting);
   [[nodiscard]] bool is_ignored(Session& asker, const wire::Meet& wish) const;
-  void take_in_again(Session& session);
   void name_group(Session& session);
   void ask_to_meet(Session& session, const wire::Meet& wish);
   void close(Session& session);

@@ -115,12 +115,6 @@ bool Local::is_ignored(Session& asker, const wire::Meet& wish) const {
   return (wish.flags & wire::Meet::kIsBusy) == 0 && !intake_.is_let_in(&asker.site(), asker.mailbox());
 }
 
-// The end of a switch costs what a start does.
-void Local::take_in_again(Session& session) {
-  intake_.remove(&session.site(), session.mailbox());
-  intake_.add(&session.site(), session.mailbox(), false);
-}
-
 // Many processes never offer, and are spared the look.
 void Local::name_group(Session& session) {
   if (std::exchange(session.is_group_named, true)) return;
@@ -265,14 +259,15 @@ void Local::act(to_local::KeepPorts& message) {
   const bool frees_any = !std::ranges::includes(message.ports, tcp_ports_);
   if (std::exchange(tcp_ports_, message.ports) == message.ports) return;
   for (const auto& [id, session] : sessions_) {
-    if (frees_any) take_in_again(*session);
+    if (frees_any) intake_.take_in_again(&session->site(), session->mailbox());
     keep_ports_on_tcp(session->mailbox(), tcp_ports_);
   }
   broker_(to_broker::PortsKept{});
 }
 
 void Local::act(to_local::KeepOnTcp& message, Session& session) {
-  if (!message.is_kept && session.mailbox().is_kept_on_tcp.load() != 0) take_in_again(session);
+  if (!message.is_kept && session.mailbox().is_kept_on_tcp.load() != 0)
+    intake_.take_in_again(&session.site(), session.mailbox());
   keep_on_tcp(session.mailbox(), message.is_kept);
 }
 
