@@ -1,5 +1,7 @@
 # A crowd of quiet workers
 
+[A later entry](cold-starts.md) has the cure for the collapse and most of the tail.
+
 ## The problem
 
 With [desks](desks.md), a host of 110 VMs with 24 workers each and 120,000 connections gained 0.62 to 0.75 over TCP, and sometimes collapsed. The goal was 1.5. **That goal is missed, and so is parity with TCP.**
