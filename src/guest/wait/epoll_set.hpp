@@ -40,6 +40,7 @@ struct alignas(64) EpollSet : File {
   uint64_t kernel_asked_at;  // likewise
   SetUsers* shared;          // * null until another process may hold it
   uint32_t batches;          // of the kernel's events
+  uint32_t late_removals;    // how often the kernel has been told of a removal that had lagged
   uint16_t scanned_count;
   uint16_t unscanned_count;
   uint32_t sleepers;         // threads asleep on it, in epoll_wait or in poll

@@ -140,14 +140,30 @@ class KernelEvents {
     if (room == 0) return set_.kernel_is_due = true, 0;
     const int epoll = set_.descriptor;
     const std::span entries = buffer_.stand_in_for({array(), room}, set_, thread_);
+    const uint32_t removals = set_.late_removals;
     if (unlocks) set_.lock.unlock();
     const long received = call_kernel(epoll, entries.data(), entries.size(), timeout);
     if (unlocks) set_.lock.lock();
     if (received == -EBADF && set_.descriptor != epoll) return 1;  // another thread has closed that one
     if (received <= 0) return received;
     set_.kernel_is_due = was_cut_short_ = received == std::ssize(entries);
-    const uint32_t count = was_cut_short_ && received > 1 ? make_up_for_bells(epoll, entries) : received;
+    const uint32_t count = set_.late_removals != removals   ? drop_removed(entries.first(received))
+                           : was_cut_short_ && received > 1 ? make_up_for_bells(epoll, entries)
+                                                            : received;
     return sift(entries.data(), count) ? received : -EFAULT;
+  }
+
+  // Another thread has told the kernel of a removal that the program made earlier, and may have freed the
+  // watch that was to absorb its event. Returns how many entries are left.
+  [[gnu::cold, gnu::noinline]] uint32_t drop_removed(std::span<epoll_event> entries) {
+    const auto is_removed = [this](epoll_event event) {
+      for (Watch* watch = set_.by_data.chain_of(event.data.u64); watch != nullptr;
+           watch = watch->by_data.next) {
+        if (watch->data == event.data.u64 && watch->shot != Watch::Shot::kRemoved) return false;
+      }
+      return !Tag{event.data.u64}.is_ours() && set_.shared == nullptr;
+    };
+    return std::remove_if(entries.begin(), entries.end(), is_removed) - entries.begin();
   }
 
   // Hears the bells in a full array, and asks for as many other events. Returns how many entries it then has.

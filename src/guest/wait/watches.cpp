@@ -260,6 +260,7 @@ bool align_kernel(Watch& watch) {
   if (watch.shot == Shot::kUnknown ||
       (watch.shot != Shot::kRemoved && watch.kernel_events == events_for_kernel(watch)))
     return true;
+  if (watch.shot == Shot::kRemoved) ++watch.set->late_removals;
   return is_named(watch) &&
          tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
 }
