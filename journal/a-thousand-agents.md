@@ -3,6 +3,8 @@
 **On one machine of 32 cores, 1,000 agents now form a fleet in under 9 s. On 64 machines joined by slow tunnels, they do not hold.** There the fleet's own traffic keeps nearly every agent overloaded,
 and a dead host's partners get no error. No byte was wrong. [The design](keepers.md) has the goals.
 
+[The alarms](alarms.md) were built afterwards, to cure that.
+
 ## Why they did not form on one machine
 
 We had blamed the protocol, and had modelled the cores. Profiles showed two other causes.

@@ -1,5 +1,7 @@
 # When the fleet's own traffic is the overload
 
+**[Alarms that hosts pass on](alarms.md) have replaced this design.** And 1,000 agents do form a fleet: [the measuring program was at fault](a-thousand-agents.md#why-they-did-not-form-on-one-machine).
+
 ## The problem
 
 [160 hosts on four machines](the-fleet-at-scale.md#the-storm) overloaded their links and judged living hosts silent. `Simulation::racks` now gives each rack a link with a packet rate and a queue.

@@ -1,5 +1,7 @@
 # The fleet with real agents, and across real links
 
+**1,000 agents do form a fleet.** The failures below were [the measuring program's](a-thousand-agents.md#why-they-did-not-form-on-one-machine). The storm's cure is [the alarms](alarms.md).
+
 ## What 32 cores showed
 
 `tests/fleet/measure_swarm.py` ran on 32 quiet cores, once for each row. No run had a false verdict, and an idle host had 184 packets a second.

@@ -18,7 +18,7 @@ These are the faults that have been reproduced and not fixed, likeliest first. T
 judgement, not a measurement. Each row links to a script that shows the fault, which
 `sudo tests/bugs/run.py NAME` runs. The fleet's simulation shows
 [five rare schedules](../journal/keepers.md#the-schedules-that-broke-a-promise) that reset a living connection
-or miss a death, and [an overload](../journal/a-thousand-agents.md) that withholds errors.
+or miss a death.
 
 `tests/bugs/known_faults.py` generates this page from those scripts' headers.
 """

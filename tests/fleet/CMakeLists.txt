@@ -18,6 +18,11 @@ add_test(NAME fleet_following_protocol
                  --gtest_filter=Alarms.*:Observers.*:SharedLinks.*:PartialCut.*:LargeFleet.*:Stalls.*:SecondFault.*:Schedules.*Replays*:Sizes/Fleet.*/2)
 set_tests_properties(fleet_following_protocol PROPERTIES TIMEOUT 900 ENVIRONMENT FLEET_FOLLOWS=1)
 
+add_executable(fleet_slow_hosts_test slow_hosts_test.cpp)
+target_link_libraries(fleet_slow_hosts_test PRIVATE fleet_simulation GTest::gtest_main)
+add_test(NAME fleet_slow_hosts COMMAND fleet_slow_hosts_test --gtest_random_seed=1)
+set_tests_properties(fleet_slow_hosts PROPERTIES TIMEOUT 900)
+
 add_executable(fleet_schedules schedules.cpp)
 target_link_libraries(fleet_schedules PRIVATE fleet_simulation)
 

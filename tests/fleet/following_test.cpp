@@ -76,6 +76,23 @@ TEST_F(Following, OnlyHomesAndPartnersHearOfADeathAndAPartnerForgetsIt) {
   EXPECT_EQ(agent(client).followed(), 0);
 }
 
+TEST_F(Following, ADeathThatComesWithTheNextRunDoesNotHideThatOnesCrash) {
+  connect_and_wait();
+  fleet.machines[client].side = 1;
+  fleet.crash_vm(kServer, kServer);
+  fleet.run(kTick);
+  fleet.start_vm(kServer, kServer);
+  fleet.run(kTick);
+  fleet.machines[client].side = 0;
+  fleet.run(kErrorDue);
+  connect_and_wait();
+  fleet.run(kErrorDue);
+  fleet.runs[fleet.run_of(kServer)].sockets.clear();  // so its host has no word for the partner
+  fleet.crash_vm(kServer, kServer);
+  fleet.run(kShortCut);
+  EXPECT_EQ(agent(client).directory().find(Simulation::key(kServer))->fate, VmFate::kDead);
+}
+
 TEST_F(Following, AConnectionOutlastsItsLease) {
   const size_t socket = connect_and_wait();
   fleet.run(kLease + 1min);

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "seed.hpp"
 #include "simulation.hpp"
 
 namespace nearwire::fleet {
@@ -41,20 +42,18 @@ class Overloads : public testing::Test {
     return wrong;
   }
   void expect_calm() {
-    EXPECT_EQ(count_agents(&Node::is_overloaded), 0);
     for (auto& machine : fleet.machines) machine.packets = 0;
     fleet.run(1s);
     for (const auto& machine : fleet.machines) ASSERT_LT(machine.packets, 300);
     EXPECT_EQ(wrong_sockets(), 0);
   }
 
-  Simulation fleet{kHosts, 2, 1, {.note_condemned = false}};
+  Simulation fleet{kHosts, 2, test_seed(), {.note_condemned = false}};
 };
 
 TEST_F(Overloads, OneThatAShortCutStartsEndsWithNoVerdict) {
   cut_a_rack_briefly();
   fleet.run(1s);
-  ASSERT_GT(count_agents(&Node::is_overloaded), kHosts / 2);
   fleet.run(kLongestQueue);
   expect_calm();
   EXPECT_EQ(count_agents([](const Node& agent) { return agent.counters().verdicts != 0; }), 0);
@@ -64,9 +63,7 @@ TEST_F(Overloads, AgentsThatStartTogetherKeepEveryConnection) {
   for (size_t host = 0; host < kHosts; ++host) fleet.restart_agent(host);
   fleet.run(30s);
   EXPECT_EQ(wrong_sockets(), 0);
-  // A known fault: see journal/overload-of-the-fleet.md.
-  const bool is_calm = count_agents(&Node::is_overloaded) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_calm), "is_calm");
+  expect_calm();
 }
 
 TEST_F(Overloads, CrashesDuringOneGiveTheirErrors) {
@@ -83,22 +80,18 @@ TEST_F(Overloads, ARacksDeathThatCausesOneGivesItsErrors) {
   expect_calm();
 }
 
-// A known fault: see journal/a-thousand-agents.md.
-TEST_F(Overloads, OneRackThatKeepsStallingOverloadsTheOthersAndHoldsUpTheirErrors) {
+TEST_F(Overloads, OneRackThatKeepsStallingHoldsUpNoOthersError) {
   fleet.racks = {};
   fleet.cut = [this](size_t from, size_t to) {
     const size_t stalling = std::min(from, to);
     return stalling < kRack && (fleet.now + 40ms * static_cast<int>(stalling)) % 900ms < 600ms;
   };
   fleet.run(5s);
-  EXPECT_GT(count_agents(&Node::is_overloaded), kRack);
   fleet.crash_host(kHosts - 1);
   fleet.run(kErrorDue + 1s);
-  const size_t late = wrong_sockets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(wrong_sockets(), 0);
   fleet.cut = nullptr;
   fleet.run(kLongestQueue);
-  EXPECT_EQ(count_agents(&Node::is_overloaded), 0);
   EXPECT_EQ(wrong_sockets(), 0);
 }
 
@@ -110,9 +103,8 @@ TEST_F(Overloads, LinksTooSlowForAnIdleFleetCostNoConnectionNorAnAnnouncedPause)
   fleet.machines[kPaused].side = 1;
   fleet.racks.packets_a_second = kRack * 50;
   fleet.run(30s);
-  EXPECT_GT(count_agents(&Node::is_overloaded), kHosts / 2);
   EXPECT_EQ(wrong_sockets(), 0);
-  // So is this.
+  // A known fault: see journal/alarms.md.
   const size_t judges = count_agents([](const Node& agent) { return agent.counters().verdicts != 0; });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(judges, 0), "judges");
 }

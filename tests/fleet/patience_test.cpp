@@ -75,6 +75,14 @@ TEST_F(PatientFleet, ReportsAVmsCrashAtOnce) {
   expect_errors(fleet.now);
 }
 
+TEST_F(PatientFleet, AndAsSoonAsADeadVmsKernelFallsSilent) {
+  constexpr size_t kVm = kHosts - 1;
+  fleet.leave(fleet.run_of(kVm), kVm, true);
+  fleet.run(kShortCut);
+  fleet.runs[fleet.run_of(kVm)].died = fleet.now;
+  expect_errors(fleet.now);
+}
+
 TEST_F(PatientFleet, ReportsAHostsCrashAfterAMinuteThoughItWasOnceCutOffWithOthers) {
   cut_off(4, 5s);
   fleet.crash_host(3);

@@ -208,7 +208,7 @@ size_t Simulation::condemnations() const {
   return count;
 }
 
-std::optional<Time> Simulation::arrival(size_t from, size_t to) {
+std::optional<Time> Simulation::arrival(size_t from, size_t to, size_t payload) {
   if (from == to) return now;
   if (!is_open(from, to) || (loss > 0 && std::bernoulli_distribution(loss)(random_))) return std::nullopt;
   Time leaves = now;
@@ -221,6 +221,13 @@ std::optional<Time> Simulation::arrival(size_t from, size_t to) {
   }
   Machine& sender = machines[from];
   Machine& receiver = machines[to];
+  if (!is_booting_ && !options_.has_threads) ++receiver.offered;
+  if (receiver.kbits_in != 0) {
+    if (receiver.busy_until > now + kLongestWait) return std::nullopt;
+    receiver.busy_until = std::max<std::chrono::nanoseconds>(receiver.busy_until, now) +
+                          8'000'000ns * static_cast<int64_t>(kHeaders + payload) / receiver.kbits_in;
+    leaves = std::max(leaves, std::chrono::floor<Time>(receiver.busy_until));
+  }
   sender.sent_until = std::max(sender.sent_until, now + sender.queue_out);
   if (receiver.queue_in > 0ms)
     receiver.received_until = std::max(receiver.received_until, now + receiver.queue_in);
@@ -228,9 +235,9 @@ std::optional<Time> Simulation::arrival(size_t from, size_t to) {
 }
 
 // Between the hosts themselves, and not their VMs.
-void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
+void Simulation::carry(size_t from, size_t to, std::function<void()> deliver, size_t payload) {
   if (machines[from].agent_cut_off || machines[to].agent_cut_off) return;
-  const auto time = arrival(from, to);
+  const auto time = arrival(from, to, payload);
   if (!time) return;
   at(
       *time,
@@ -269,8 +276,10 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   for (Node::Datagram& datagram : effects.datagrams) {
     if (tap) tap(datagram, machine.host.endpoint);
     const size_t to = index_of(datagram.to);
-    carry(host, to,
-          [this, host, sent = std::move(datagram)] { deliver(sent, machines[host].host.endpoint); });
+    const size_t payload = datagram.bytes.size();
+    carry(
+        host, to, [this, host, sent = std::move(datagram)] { deliver(sent, machines[host].host.endpoint); },
+        payload);
   }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
   for (const SocketQuery& query : effects.queries)

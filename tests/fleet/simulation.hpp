@@ -18,6 +18,7 @@ namespace nearwire::fleet {
 class Simulation {
  public:
   static constexpr size_t kAnyHost = SIZE_MAX;
+  static constexpr Time kLongestWait = 5s;
 
   // A VM as one agent knows it.
   struct Registration {
@@ -48,6 +49,9 @@ class Simulation {
     bool agent_cut_off = false;  // its VMs' traffic passes, and its own does not
     Time queue_out{};            // the delay of all that it sends, and of all that it receives
     Time queue_in{};
+    int64_t kbits_in = 0;  // a second, if its link has a limit. That drops what would wait for kLongestWait
+    std::chrono::nanoseconds busy_until{};
+    size_t offered = 0;  // packets, to that link
     bool disk_stalled = false;
     Files files{};
     Time booted{};
@@ -203,14 +207,16 @@ class Simulation {
 
   using Events = std::vector<std::pair<size_t, std::function<void()>>>;
 
-  static constexpr Time kTapDelay = 25ms;  // an overheard packet is dated from the reading before it
+  static constexpr Time kTapDelay = 25ms;      // an overheard packet is dated from the reading before it
+  static constexpr size_t kSmallPayload = 56;  // an echo's
+  static constexpr size_t kHeaders = 42;
 
   static size_t index_of(const Endpoint& endpoint) { return endpoint.port - 1U; }
 
   void share_out(Events& events);
   // Nothing if the packet is lost.
-  std::optional<Time> arrival(size_t from, size_t to);
-  void carry(size_t from, size_t to, std::function<void()> deliver);
+  std::optional<Time> arrival(size_t from, size_t to, size_t payload = kSmallPayload);
+  void carry(size_t from, size_t to, std::function<void()> deliver, size_t payload = kSmallPayload);
   void step(size_t host, const Action& action);
   void when_working(size_t host, const Action& action);
   void take_effects(size_t host, Node::Effects effects);

@@ -72,11 +72,14 @@ void Node::pursue(const AddressKey& key, Time now) {
   const std::optional<Endpoint> source = known != nullptr             ? known->host.endpoint
                                          : key.tenant == kEveryTenant ? other_port_of({key.address, 0})
                                                                       : std::nullopt;
+  // A death ends the lease, and may have come together with the next run.
+  const uint64_t run = known == nullptr ? 0 : known->incarnation;
   if (known != nullptr && known->is_seen_death()) {
     state.source = {};  // its host ends the lease
   } else if (source && peers_.contains(*source) &&
-             (source != state.source || now - state.renewed >= kLease / 2)) {
+             (source != state.source || run != state.run || now - state.renewed >= kLease / 2)) {
     state.source = *source;
+    state.run = run;
     state.renewed = now;
     request(*source, key, kLease);
   }
@@ -131,10 +134,10 @@ void Node::plan_lookup(const AddressKey& key, Follow& state, Time due) {
 
 // Those of addresses with a record wait while many hosts are in doubt.
 void Node::make_lookups(Time now) {
-  const size_t kinds = is_overloaded() || membership_.has_many_doubts() ? 1 : lookups_.size();
+  const size_t kinds = membership_.link.is_slow() || membership_.has_many_doubts() ? 1 : lookups_.size();
   for (size_t kind = 0; kind < kinds; ++kind) {
     const auto& queue = lookups_.at(kind);
-    const size_t most = is_overloaded() ? membership_.overload.ration() : SIZE_MAX;
+    const size_t most = membership_.link.is_slow() ? Membership::kObservers : SIZE_MAX;
     while (!queue.empty() && queue.begin()->first <= now &&
            lookups_made_.at(kind) < std::min(most, kMostLookups.at(kind))) {
       const AddressKey key = queue.begin()->second;

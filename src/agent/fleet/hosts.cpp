@@ -61,7 +61,7 @@ void Node::note_growth() {
 void Node::meet(Time now) {
   constexpr size_t kMostGreeted = 16;
   std::erase_if(greeted_, [&](const auto& entry) { return now - entry.second >= kPressingAt; });
-  while (!unmet_.empty() && greeted_.size() < (is_overloaded() ? 1 : kMostGreeted)) {
+  while (!unmet_.empty() && greeted_.size() < (membership_.link.is_slow() ? 1 : kMostGreeted)) {
     const auto next = unmet_.upper_bound(self_.endpoint);
     const auto named = unmet_.extract(next == unmet_.end() ? unmet_.begin() : next);
     const Endpoint& host = named.key();
@@ -99,9 +99,8 @@ void Node::announce_pause(Time length, Time now) {
 
 size_t Node::hosts_told() const {
   const uint64_t number = outbox_.number_of({kHostsTenant, self_.endpoint.address});
-  return std::ranges::count_if(peers_, [&](const auto& entry) {
-    return entry.second.heeds_pauses && entry.second.acknowledged >= number;
-  });
+  return std::ranges::count_if(peers_,
+                               [&](const auto& entry) { return entry.second.acknowledged >= number; });
 }
 
 void Node::retire(const Address& address, Time now) {

@@ -11,7 +11,7 @@ constexpr size_t kSilentProbedTogether = 3;
 
 }  // namespace
 
-Membership::Membership(const Endpoint& self) : self_(self), digest_(place_of(self)), rotation_(digest_) {}
+Membership::Membership(const Endpoint& self) : self_(self), digest_(own_place_), rotation_(digest_) {}
 
 uint64_t Membership::place_of(const Endpoint& host) {
   const auto& bytes = host.address.bytes;
@@ -19,8 +19,8 @@ uint64_t Membership::place_of(const Endpoint& host) {
 }
 
 void Membership::admit(const Endpoint& host) {
-  members_.try_emplace(host);
-  doubts_.try_emplace(host);
+  if (members_.try_emplace(host, place_of(host)).second) by_place_[place_of(host)] = host;
+  doubts_[host].cause = Cause::kOwn;
 }
 
 void Membership::set_greeted(const Endpoint& host, Time until) {
@@ -42,6 +42,7 @@ void Membership::resume(const Suspect& suspect, Time now) {
 void Membership::forget(const Endpoint& host) {
   set_reachable(host, false);
   members_.erase(host);
+  by_place_.erase(place_of(host));
   doubts_.erase(host);
   debts_.erase(host);
   pauses_.erase(host);
@@ -51,11 +52,16 @@ bool Membership::heard(const Endpoint& host, Time time, bool by_network) {
   if (by_network) link.note_traffic(time);
   Member& member = members_.at(host);
   member.heard = std::max(member.heard, time);
-  if (time < doubt_of(host).asked.value_or(doubt_of(host).greeted_until == kNever ? kForever : kNever))
+  const Doubt& ended = doubt_of(host);
+  const bool waits_for_turn = !is_small() && doubts_.contains(host) &&
+                              (!ended.since || ended.cause == Cause::kGuess) &&
+                              ended.cause != Cause::kHearsay;
+  if (time < ended.asked.value_or(ended.greeted_until != kNever || waits_for_turn ? kNever : kForever))
     return false;
   // Others may have come back with it.
-  if (doubt_of(host).state == State::kSilent) hurry(last_tick_ + kHeartbeat);
-  note_end_of(doubt_of(host));
+  if (ended.state == State::kSilent) hurry(last_tick_ + kHeartbeat);
+  if (ended.is_observed && ended.rounds > 2 && ended.began < doubted_all_)
+    std::erase_if(doubts_, [](const auto& entry) { return entry.second.cause == Cause::kGuess; });
   doubts_.erase(host);
   if (member.is_reachable) return false;
   if (ring_.empty()) {
@@ -86,11 +92,15 @@ void Membership::note_prompt(const Endpoint& host, Time time) {
   found->second.prompt = std::max(found->second.prompt, time);
   found->second.answered = last_tick_;
   found->second.has_answered |= time >= first_tick_;
-  if (debts_.contains(host) && time >= debts_.at(host).probed) debts_.erase(host);
+  const auto debt = debts_.find(host);
+  if (debt != debts_.end() && debt->second.probed != kNever && time >= debt->second.probed)
+    debts_.erase(debt);
 }
 
 void Membership::review(const Endpoint& host, Time until) {
-  if (doubts_.contains(host)) doubts_.at(host).review_until = until;
+  if (!doubts_.contains(host)) return;
+  doubts_.at(host).review_until = until;
+  doubts_.at(host).cause = Cause::kOwn;
 }
 
 void Membership::review_recent(Time until, Time now) {
@@ -111,32 +121,61 @@ Membership::ProbeRound Membership::tick(Time now) {
   first_tick_ = std::min(first_tick_, now);
   const bool was_held_up = last != kNever && now - last >= kHeldUp;
   if (was_held_up) discount(now - last - kTick, now);
-  weigh_load(was_held_up, now);
+  objections_ = 0;
+  drop_hearsay(now);
+  const auto misses = [&](const Endpoint& host) {
+    return debts_.contains(host) && now - members_.at(host).prompt > kAlarmAt;
+  };
+  link.note_losses(!is_small() && std::cmp_greater_equal(std::ranges::count_if(nearest_observed(), misses),
+                                                         kObservers / 2),
+                   now);
   choose_whom_to_ask(now);
-  if (overload.is_on()) return rationed_round(now);
-  const size_t turns = (unheard_since(kForever).size() + kSilentProbedTogether - 1) / kSilentProbedTogether;
-  size_t turn = ++ticks_ / kSilentProbeTicks;
+  const auto is_lasting = [](const auto& entry) {
+    const Doubt& doubt = entry.second;
+    return doubt.state == State::kSilent ? doubt.judging_rounds > 0 : doubt.rounds > 1;
+  };
+  has_many_doubts_ = std::cmp_greater(std::ranges::count_if(doubts_, is_lasting), kObservers);
+  const size_t turns =
+      std::max((unheard_since(kForever).size() + kSilentProbedTogether - 1) / kSilentProbedTogether,
+               1 + members_.size() / (kSilentProbeTicks * kTurnsARound));
+  size_t turn = ++ticks_ / kSilentProbeTicks + (is_small() ? 0 : own_place_ % turns);
 
   ProbeRound round;
+  std::vector<Probe> probes;
   for (auto& [host, doubt] : doubts_) {
     if (now < doubt.greeted_until) continue;
-    advance(host, doubt, now, round);
-    const Part part = play_part(host, doubt, now, round);
-    if (doubt.state != State::kSilent || now <= hurried_ || doubt.judging_rounds > 0 ||
-        (ticks_ % kSilentProbeTicks == 0 && turns != 0 && turn++ % turns == 0))
-      probe(host, doubt, part, now, round);
+    // Its silence counts from its first probe.
+    if (!doubt.since && !doubt.is_observed && !is_small()) {
+      if (!is_left_to_observers(host, doubt)) probes.push_back({host, Part::kBystander});
+      continue;
+    }
+    advance(host, doubt, doubt.probed == last, now, round);
+    const Part part = play_part(host, doubt, doubt.probed == last, now, round);
+    if (is_left_to_observers(host, doubt)) continue;
+    if (doubt.state != State::kSilent
+            ? is_eager(host, doubt, part, now) || (!doubt.is_observed && !link.is_slow() && has_turn(host))
+            : doubt.judging_rounds > 0 || (now <= hurried_ && (doubt.is_observed || has_turn(host))) ||
+                  (ticks_ % kSilentProbeTicks == 0 && turn++ % turns == 0))
+      probes.push_back({host, part});
+    if (doubt.state != State::kAsked && doubt.state != State::kSilent &&
+        (doubt.rounds > 0 || now - doubt.inquired <= kHeartbeat))
+      round.missed.push_back(host);
   }
+  keep_to_ration(probes, now);
+  for (const auto& [host, part] : probes) probe(host, doubts_.at(host), part, now, round);
   round.listen_to_all = round.is_judging && link.seems_cut(now) && now - listened_ >= kPressingAt;
   if (round.listen_to_all) listened_ = now;
+  raise_alarms(round, now);
   if (!round.missed.empty() || !round.accused.empty()) inquire(round, now);
+  pass_alarms_on(round, now);
   return round;
 }
 
 // Nobody here was probing for so long, so a host may have failed, or come back for a while. Those that others
 // observe are left to their alarms, since an agent that is short of time must not take on more.
 void Membership::discount(Time lost, Time now) {
-  for (const Endpoint& host : observed()) {
-    doubts_.try_emplace(host);
+  for (const Endpoint& host : nearest_observed()) {
+    doubts_.try_emplace(host).first->second.is_observed |= !is_small();
     owe(host, now - lost);
   }
   for (auto& [host, doubt] : doubts_) {
@@ -154,10 +193,22 @@ void Membership::choose_whom_to_ask(Time now) {
   if (reaches(now - last_heartbeat_, kHeartbeat)) {
     last_heartbeat_ = now;
     const Doubt routine{.since = now - kHeartbeat};
-    for (const Endpoint& host : observed())
-      doubts_.try_emplace(host, routine).first->second.is_observed = true;
-    for (const auto& [host, debt] : debts_) doubts_.try_emplace(host, routine);
-    for (const Endpoint& host : beyond_alarms()) doubts_.try_emplace(host, routine);
+    for (const Endpoint& host : nearest_observed()) {
+      Doubt& doubt = doubts_.try_emplace(host, routine).first->second;
+      doubt.is_observed = true;
+      doubt.cause = Cause::kOwn;
+    }
+    // A host that is known to be late is left to its observers, and a late answer pays no debt.
+    for (const auto& [host, debt] : debts_) {
+      if (is_seeking() || is_small() || (debt.probed != kNever && !is_slow(host, now)))
+        doubts_.try_emplace(host, routine);
+    }
+  }
+  for (const Endpoint& host : beyond_alarms()) {
+    const bool is_in_touch = now - members_.at(host).heard < kShortCut;
+    if (members_.size() > 2 * kTurnsARound ? has_turn(host) : last_heartbeat_ == now)
+      doubts_.try_emplace(host,
+                          Doubt{.since = now - kHeartbeat, .is_observed = is_mute(host) || is_in_touch});
   }
   size_t failed = 0;
   bool is_news = false;
@@ -168,16 +219,21 @@ void Membership::choose_whom_to_ask(Time now) {
     ++failed;
     is_news |= doubt.rounds == 2;
   }
-  if (failed < (ring_.size() > kObservers ? kObservers / 2 : 2) || !is_news || overload.is_on() ||
-      now - probed_all_ < kShortCut)
+  const bool is_behind_a_queue = !is_small() && link.is_slow() && !link.is_unanswered(now);
+  if (failed < (ring_.size() > kObservers ? kObservers * 3 / 4 : 2) || !is_news || is_behind_a_queue ||
+      now - doubted_all_ < kShortCut)
     return;
-  if (ring_.size() > kObservers) probed_all_ = now;
-  for (const Endpoint& host : ring_) doubts_.try_emplace(host);
+  if (ring_.size() > kObservers) doubted_all_ = now;
+  for (const Endpoint& host : ring_) {
+    Doubt& doubt = doubts_.try_emplace(host, Doubt{.since = now - kHeadStart}).first->second;
+    doubt.cause = doubt.probed == kNever && !doubt.is_observed ? Cause::kGuess : Cause::kOwn;
+  }
 }
 
-// The hosts whose observers are all out of reach, so that no alarm about them would come here.
+// The hosts whose observers are all out of reach or have no agent, so that no alarm about them would come.
 std::vector<Endpoint> Membership::beyond_alarms() const {
-  std::vector<Endpoint> hosts;
+  std::vector<Endpoint> hosts = observed();
+  hosts.erase(hosts.begin(), hosts.begin() + static_cast<ptrdiff_t>(std::min(hosts.size(), kMostObserved)));
   const auto is_cut = [this](const auto& entry) { return is_out_of_reach(entry.first); };
   if (std::ranges::none_of(doubts_, is_cut)) return hosts;
   // The first turn of the ring is for the observers of its first hosts.
@@ -194,7 +250,7 @@ std::vector<Endpoint> Membership::beyond_alarms() const {
 }
 
 // Takes the steps of the table that time brings.
-void Membership::advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) {
+void Membership::advance(const Endpoint& host, Doubt& doubt, bool was_probed, Time now, ProbeRound& round) {
   doubt.began = std::min(doubt.began, now);
   doubt.since = doubt.since.value_or(now - kHeadStart);
   doubt.vouched = std::max(doubt.vouched, excused_until(host, now));
@@ -211,8 +267,6 @@ void Membership::advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRoun
     return round.pressed.push_back(host);
   }
   if (!reaches(doubt.silence, kPressingAt)) {
-    // A sighting from before the first probe comes late, and shows nothing to be coming back.
-    if (doubt.state == State::kPressed && doubt.is_pursued && alive > doubt.asked) reprieved_ = now;
     doubt.state = doubt.asked ? State::kSuspect : State::kAsked;
     doubt.pressing_rounds = 0;
     return;
@@ -228,14 +282,39 @@ void Membership::advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRoun
   // What this agent heard itself had waited in its queue. Hearsay is dated from the asking.
   const bool is_first_hand = alive <= members_.at(host).heard + kHeartbeat + kTick;
   const Time fell_silent = alive - (is_first_hand ? std::min(doubt.lag, link.lag()) : 0ms);
-  // Many that have lost their bridge are slow to find another.
-  const bool lost_bridge =
-      has_many_doubts_ && !presses_few_ && doubt.bridge && alive > doubt.began + kPressingAt;
-  if (doubt.pressing_rounds++ < kLeastRounds ||
-      !reaches(doubt.silence, lost_bridge ? 2 * kPatience : kPatience) || now < doubt.verdict_from ||
-      link.is_congested(std::max(doubt.pressed_at, fell_silent + kShortCut), now))
+  if ((doubt.pressing_rounds == 0 || was_probed) && ++doubt.pressing_rounds == kLeastRounds + 1)
+    doubt.tried = doubt.probed;
+  // Those who probe it have had the time to hear of any witness here that knows better.
+  const HostAlarm* alarm = alarm_about(host);
+  const bool is_attested = alarm != nullptr && !doubt.is_observed && now >= doubt.review_until &&
+                           reaches(alarm->until - std::max(alive, alarm->since), kPatience) &&
+                           alarm->until >= doubt.began + kAlarmAt;
+  const bool is_denied = alarm != nullptr && !reaches(now - alarm->heard, kPatience);
+  if ((!is_tried(host, doubt, now) && !is_attested) || is_denied || !reaches(doubt.silence, kPatience) ||
+      now < doubt.verdict_from || link.is_congested(std::max(doubt.pressed_at, fell_silent + kShortCut), now))
     return;
   judge(host, doubt, now, round);
+}
+
+// This host's own probes are enough for a verdict. Behind a queue they are few and may be dropped, so the
+// observers must agree, or the longest queue must have passed.
+bool Membership::is_tried(const Endpoint& host, const Doubt& doubt, Time now) const {
+  if (doubt.pressing_rounds <= kLeastRounds) return false;
+  if (is_small() || doubt.was_silent) return true;
+  const HostAlarm* alarm = alarm_about(host);
+  const bool is_agreed =
+      alarm != nullptr &&
+      reaches(alarm->until - std::max(last_alive(host, doubt), alarm->since), kPatience - kTick);
+  if (link.is_surely_cut(now)) return true;
+  if (!link.is_slow()) return is_agreed || reaches(now - *doubt.asked, kAskingThroughACut);
+  if (!link.has_drained(doubt.tried)) return false;
+  const auto is_dropped = [&](const Endpoint& other) {
+    return now - members_.at(other).answered > kShortCut;
+  };
+  const bool drops_most =
+      std::cmp_greater_equal(std::ranges::count_if(nearest_observed(), is_dropped), kObservers / 2);
+  return is_agreed || (doubt.pressing_rounds > 3 * kLeastRounds &&
+                       doubt.silence > (drops_most ? kPatient.with_one : kLongestQueue));
 }
 
 void Membership::judge(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) {
@@ -243,21 +322,25 @@ void Membership::judge(const Endpoint& host, Doubt& doubt, Time now, ProbeRound&
   doubt.pressed_at = now;
   if (doubt.judging_rounds > 0) doubt.review_until = std::max(doubt.review_until, now + kTick / 2);
   doubt.bridge.reset();
+  doubt.cause = Cause::kOwn;
+  doubt.asked = doubt.asked.value_or(doubt.began);
   set_reachable(host, false);
   round.judged.push_back(host);
 }
 
-Membership::Part Membership::play_part(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) {
+Membership::Part Membership::play_part(const Endpoint& host, Doubt& doubt, bool was_probed, Time now,
+                                       ProbeRound& round) {
   const bool is_silent = doubt.state == State::kSilent;
   const bool is_relieved = now - doubt.alarmed < kPressingAt;
   // An observer keeps a new verdict fresh, so that a VM that arrives meanwhile waits for no review.
   const bool is_reviewed = now < doubt.review_until || (doubt.is_observed && doubt.silence < kErrorDue);
-  const Part part = doubt.is_observed || !is_relieved ? Part::kSpokesman
-                    : is_reviewed                     ? Part::kJudge
-                                                      : Part::kBystander;
+  const Part part = doubt.is_observed || (!is_relieved && doubt.cause != Cause::kHearsay) ? Part::kSpokesman
+                    : is_reviewed                                                         ? Part::kJudge
+                                                                                          : Part::kBystander;
   const bool is_judging =
       is_silent ? is_reviewed : doubt.state == State::kPressed && part != Part::kBystander;
-  doubt.judging_rounds = is_judging ? doubt.judging_rounds + 1 : 0;
+  doubt.judging_rounds =
+      is_judging ? doubt.judging_rounds + (doubt.judging_rounds == 0 || was_probed ? 1 : 0) : 0;
   round.is_judging |= is_judging;
 
   bool accuses = !is_silent && doubt.rounds >= 2 && reaches(doubt.silence, kAlarmAt);
@@ -265,10 +348,7 @@ Membership::Part Membership::play_part(const Endpoint& host, Doubt& doubt, Time 
   if (doubt.is_observed && !is_silent && debts_.contains(host) && excused_until(host, now) != now &&
       reaches(now - members_.at(host).prompt, kPressingAt))
     accuses |= !std::exchange(debts_.at(host).is_told, true);
-  // One of many is named to everybody only once, by whoever is first.
-  accuses &= part == Part::kSpokesman && (!has_many_doubts_ || doubt.is_observed || doubt.alarmed == kNever);
-  has_new_alarm_ |= !std::exchange(doubt.is_accused, accuses) && accuses &&
-                    (!has_many_doubts_ || (doubt.alarmed == kNever && now - doubt.began < kPressingAt));
+  doubt.is_accused = accuses &= part == Part::kSpokesman;
   if (accuses || is_judging) (accuses ? round.accused : round.tried).push_back(host);
   return part;
 }
@@ -280,26 +360,10 @@ Membership::Debt& Membership::owe(const Endpoint& host, Time from) {
   return debt->second;
 }
 
-void Membership::probe(const Endpoint& host, Doubt& doubt, Part part, Time now, ProbeRound& round) {
-  owe(host, now).probed = doubt.probed = now;
-  doubt.asked = doubt.asked.value_or(now);
-  ++doubt.rounds;
-  if (doubt.state != State::kAsked) round.missed.push_back(host);
-  if (overload.is_on()) return (doubt.rounds % 2 == 0 ? round.hail : round.echo).push_back(host);
-  doubt.is_pursued |= part != Part::kBystander;
-  if (probe_in_turn(host, doubt, round)) return;
-  const bool is_urgent = doubt.state == State::kSilent
-                             ? doubt.judging_rounds > 0 || (now <= hurried_ && doubt.is_observed)
-                             : doubt.state != State::kAsked && part != Part::kBystander &&
-                                   reaches(doubt.silence, kAlarmAt - kTick);
-  round.echo.insert(round.echo.end(), is_urgent ? kBurst : 1, host);
-  if (doubt.state != State::kAsked) round.hail.push_back(host);
-}
-
 bool Membership::calm() const {
-  return std::ranges::all_of(doubts_, [](const auto& entry) {
-    return entry.second.is_observed && entry.second.state == State::kAsked;
-  });
+  return alarms_.empty() && std::ranges::all_of(doubts_, [](const auto& entry) {
+           return entry.second.is_observed && entry.second.state == State::kAsked;
+         });
 }
 
 bool Membership::is_reachable(const Endpoint& host) const {
@@ -315,6 +379,16 @@ std::vector<Endpoint> Membership::observed() const {
     if (!is_mute(host) && !pressed(host) && excused_until(host, kForever) <= last_tick_) ++observers;
   }
   return hosts;
+}
+
+std::vector<Endpoint> Membership::nearest_observed() const {
+  std::vector<Endpoint> hosts = observed();
+  hosts.resize(std::min(hosts.size(), kMostObserved));
+  return hosts;
+}
+
+const HostAlarm* Membership::alarm_about(const Endpoint& host) const {
+  return alarms_.empty() ? nullptr : alarms_.find(members_.at(host).place);
 }
 
 bool Membership::would_observe(const Endpoint& host) const {
@@ -371,8 +445,10 @@ bool Membership::is_any_behind(Time asked, Time now) const {
     // A machine that stands still keeps what it took in just before, and takes in nothing more.
     if (excused_until(host, now) == now && answered_until(host, now) == kForever)
       return member.prompt > asked - kErrorDue;
-    const Time alive = last_alive(host, doubt_of(host));
+    const HostAlarm* alarm = alarm_about(host);
+    const Time alive = std::max(last_alive(host, doubt_of(host)), alarm == nullptr ? kNever : alarm->heard);
     const bool is_unknown = (member.heard == kNever || !member.has_answered) &&
+                            debt.second.probed != kNever &&
                             !(doubt_of(host).was_silent && alive < member.prompt);
     return now - member.prompt < kLongestQueue && (alive > member.prompt + kPressingAt || is_unknown);
   });
@@ -395,6 +471,13 @@ Time Membership::answered_until(const Endpoint& host, Time now) const {
   const auto found = members_.find(host);
   const bool is_answering = found != members_.end() && now - found->second.answered < kPatience;
   return is_answering ? std::max(found->second.prompt, now - kLongestQueue) : kForever;
+}
+
+bool Membership::is_slow(const Endpoint& host, Time now) const {
+  const Member& member = members_.at(host);
+  const HostAlarm* alarm = alarm_about(host);
+  return link.is_slow() || (alarm != nullptr && alarm->shows_a_queue()) ||
+         (now - member.answered < kShortCut && member.answered - member.prompt >= kHeartbeat);
 }
 
 bool Membership::answers_late(const Endpoint& host, Time now) const {

@@ -17,20 +17,28 @@
 // What a doubt costs depends on this host's part in it:
 //
 //   Part        Who has it                                     In each round
-//   kSpokesman  an observer, or whoever has had no alarm       bursts of probes. From kAlarmAt on it asks the
-//                                                              whole fleet as witnesses, which is the alarm
-//   kJudge      a host that has connections at stake           bursts, and it asks a few witnesses
-//   kBystander  any other                                      one probe, and it asks the spokesman
+//   kSpokesman  an observer, or whoever has had no alarm       probes and asks a few witnesses. From kAlarmAt
+//   on
+//                                                              it raises the alarm: see alarms.hpp
+//   kJudge      a host that has connections at stake           the same, with no alarm
+//   kBystander  any other                                      nothing, but for one probe in its turn
 //
-// If half of the hosts that it observes fail together, as in a dead rack or a partition, a host probes the
-// whole fleet once. So a host is missed even if its observers went with it. If they live and are out of
-// reach, it is probed at each heartbeat.
+// So a verdict rests on the judge's own probes, or for a bystander on the observers'. Any host that has heard
+// the suspect objects to the alarm. Nothing that another host suffers holds a verdict up.
+//
+// What a host receives does not grow with the fleet. Each host has a ration of probes, inquiries and alarms
+// for a round, kTurnsARound hosts have their turn at a suspect, and a host that is late is left to its
+// observers.
+//
+// If most of the hosts that it observes fail together, as in a partition, a host doubts the whole fleet. So a
+// host is missed even if its observers went with it. If they live and are out of reach, it is probed in
+// turns.
 //
 // A verdict goes stale, as a silent host is asked about only now and then. So if connections are at stake
 // later, witnesses are asked again for a few rounds before they are reset. That is a review.
 //
 // A slow judge waits: see own_link.hpp. Nor does time count in which its agent was held up, unless a witness
-// says so. witnesses.cpp has what hosts ask and tell each other, and many_doubts.cpp what many doubts cost.
+// says so. probes.cpp has whom it probes, witnesses.cpp whom it asks, and alarming.cpp the alarms.
 #pragma once
 
 #include <map>
@@ -38,7 +46,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "agent/fleet/overload.hpp"
+#include "agent/fleet/alarms.hpp"
 #include "agent/fleet/own_link.hpp"
 #include "agent/fleet/record.hpp"
 
@@ -48,6 +56,8 @@ class Membership {
  public:
   static constexpr size_t kObservers = 8;
   static constexpr int kBurst = 4;  // echoes
+  // So many hosts have their turn at one host in a round, and one host has its turn at so many.
+  static constexpr size_t kTurnsARound = 32;
 
   // What the caller is to do in one round.
   struct ProbeRound {
@@ -55,13 +65,14 @@ class Membership {
     std::vector<Endpoint> hail;    // and these hosts' agents, in case ICMP is filtered or lost
     std::vector<Endpoint> missed;  // these have missed a probe
     std::map<Endpoint, std::vector<Endpoint>> inquiries;  // ask each witness about these
-    std::vector<Endpoint> accused, alarmed;               // raise the alarm about the first with the second
+    std::vector<Endpoint> accused, alarmed;               // tell the second of the first, as an inquiry
     std::vector<Endpoint> tried, sampled;                 // ask the second about the first
-    std::vector<Endpoint> pressed;                        // look for connections to these hosts' VMs
-    std::vector<Endpoint> judged;                         // newly silent
-    bool is_judging = false;     // a host is pressed or under review, and this one is no bystander
-    bool is_witness = false;     // one is pressed
-    bool listen_to_all = false;  // no host answers, so look for any traffic that shows the link to work
+    std::vector<std::pair<Endpoint, std::vector<HostAlarm>>> alarms;  // pass these on
+    std::vector<Endpoint> pressed;  // look for connections to these hosts' VMs
+    std::vector<Endpoint> judged;   // newly silent
+    bool is_judging = false;        // a host is pressed or under review, and this one is no bystander
+    bool is_witness = false;        // one is pressed
+    bool listen_to_all = false;     // no host answers, so look for any traffic that shows the link to work
   };
 
   // What an agent leaves to its successor about a host that has stopped answering.
@@ -122,21 +133,19 @@ class Membership {
   WitnessReport testify(const Endpoint& host, const Endpoint& inquirer, bool is_alarm, Time now);
   // Takes in what `witness` said at `sent`, in answer to an inquiry made at `inquired`. Returns as `heard`.
   bool weigh(const WitnessReport& report, const Endpoint& witness, Time inquired, Time sent);
-  // What they say together tells a partial cut from an overload.
-  void note_reports(const std::vector<WitnessReport>& reports, Load load, Time inquired, Time now);
+  // Returns the hosts of which this one knows better.
+  std::vector<Endpoint> take_alarms(const std::vector<HostAlarm>& alarms, Time sent, Time now);
   // Has the witness asked about `host` in each round from now on.
   void recommend(const Endpoint& host, const Endpoint& witness);
 
   ProbeRound tick(Time now);
   // Nothing is in doubt, so the next round may wait for kHeartbeat.
   [[nodiscard]] bool calm() const;
-  [[nodiscard]] Load load() const { return load_; }
-  // A VM may be on any of the many hosts beyond it, so each must answer through a bridge.
-  [[nodiscard]] bool seeks_across_cut() const { return last_tick_ < seeking_until_ && is_bridged(); }
+  // A VM may be on any host, so each must answer, if need be through a bridge.
+  [[nodiscard]] bool is_seeking() const { return last_tick_ < seeking_until_; }
   [[nodiscard]] bool has_many_doubts() const { return has_many_doubts_; }
 
   OwnLink link;
-  Overload overload;
 
   // In the ring's order.
   [[nodiscard]] const std::vector<Endpoint>& reachable() const { return ring_; }
@@ -166,6 +175,8 @@ class Membership {
   [[nodiscard]] bool is_unanswered(const Endpoint& host, Time asked) const;
   // What it was asked later may be in a queue. kForever if no answers come from it, however late.
   [[nodiscard]] Time answered_until(const Endpoint& host, Time now) const;
+  // Its link or this host's is known to hold a queue, which repeats would only lengthen.
+  [[nodiscard]] bool is_slow(const Endpoint& host, Time now) const;
   [[nodiscard]] bool answers_late(const Endpoint& host, Time now) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
@@ -173,12 +184,25 @@ class Membership {
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 
  private:
-  static constexpr uint64_t kTurns = 4;  // each of many doubts is pursued in one of so many rounds
+  static constexpr size_t kMostObserved = 2 * kObservers;  // any more take turns
 
   enum class State { kAsked, kSuspect, kPressed, kSilent };
+  enum class Cause {
+    kOwn,
+    kHearsay,  // an alarm or an inquiry, with which it ends
+    kGuess,    // other hosts have failed, and this one has yet to be probed
+  };
   enum class Part { kBystander, kJudge, kSpokesman };
 
+  struct QuickHash {
+    size_t operator()(const Endpoint& host) const {
+      const auto& bytes = host.address.bytes;
+      return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+    }
+  };
+
   struct Member {
+    uint64_t place;
     Time heard = kNever;        // by this agent itself, last
     Time prompt = kNever;       // see note_prompt
     Time answered = kNever;     // when the last answer came
@@ -191,7 +215,7 @@ class Membership {
 
   // Of a host whose last probe has had no answer, whatever else has come from it.
   struct Debt {
-    Time probed;
+    Time probed = kNever;  // never, if only an alarm has told of it
     bool is_told = false;  // to the fleet
   };
 
@@ -207,14 +231,16 @@ class Membership {
     int pressing_rounds = 0;      // those of them in a row in kPressed
     int judging_rounds = 0;       // the same with a review's, but none as a bystander
     Time pressed_at = kNever;
-    Time lag{};  // of this host's own link, when the host was last alive
+    Time tried = kNever;  // when the last of kLeastRounds probes since then left
+    Time lag{};           // of this host's own link, when the host was last alive
     Time review_until = kNever;
     bool is_observed = false;
-    bool is_pursued = false;     // as more than a bystander
+    Cause cause = Cause::kOwn;
     bool is_accused = false;     // by this host, in the last round
     bool is_reopened = false;    // since the last round
     bool was_silent = false;     // or nearly, for an earlier agent
     Time alarmed = kNever;       // by another host, last
+    Time inquired = kNever;      // when another host last asked about it
     Time verdict_from = kNever;  // if an earlier agent's count is too old to rely on
     Time greeted_until = kNever;
     Time began = kForever;  // its first round
@@ -224,6 +250,11 @@ class Membership {
     Time stale_until = kNever;  // the host may have come back, and been cut off again, while nobody probed
     std::optional<Endpoint> witness{};  // the last that knew something
     std::optional<Endpoint> bridge{};   // the last that heard the host itself
+  };
+
+  struct Probe {
+    Endpoint host;
+    Part part;
   };
 
   // Each length of a silence falls due in the nearest round.
@@ -237,48 +268,52 @@ class Membership {
   void discount(Time lost, Time now);
   void choose_whom_to_ask(Time now);
   [[nodiscard]] std::vector<Endpoint> beyond_alarms() const;
-  void advance(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round);
+  void advance(const Endpoint& host, Doubt& doubt, bool was_probed, Time now, ProbeRound& round);
+  [[nodiscard]] bool is_tried(const Endpoint& host, const Doubt& doubt, Time now) const;
   void judge(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round);
-  Part play_part(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round);
+  Part play_part(const Endpoint& host, Doubt& doubt, bool was_probed, Time now, ProbeRound& round);
   Debt& owe(const Endpoint& host, Time from);
-  void probe(const Endpoint& host, Doubt& doubt, Part part, Time now, ProbeRound& round);
-  void inquire(ProbeRound& round, Time now);
   void set_reachable(const Endpoint& host, bool reachable);
+  // Every host observes every other. So there are no alarms to pass on, and no rations.
+  [[nodiscard]] bool is_small() const { return members_.size() <= kObservers; }
+  [[nodiscard]] const HostAlarm* alarm_about(const Endpoint& host) const;
+  [[nodiscard]] std::vector<Endpoint> nearest_observed() const;
 
-  void weigh_load(bool was_held_up, Time now);
-  void note_end_of(const Doubt& doubt);
-  [[nodiscard]] bool is_bridged() const { return last_tick_ - bridged_ <= kPressingAt; }
-  [[nodiscard]] bool has_turn(const Endpoint& host, uint64_t turns = kTurns) const;
-  bool probe_in_turn(const Endpoint& host, const Doubt& doubt, ProbeRound& round) const;
-  ProbeRound rationed_round(Time now);
+  [[nodiscard]] bool has_turn(const Endpoint& host) const;
+  [[nodiscard]] bool is_left_to_observers(const Endpoint& host, const Doubt& doubt) const;
+  [[nodiscard]] bool is_eager(const Endpoint& host, const Doubt& doubt, Part part, Time now) const;
+  void keep_to_ration(std::vector<Probe>& probes, Time now) const;
+  void probe(const Endpoint& host, Doubt& doubt, Part part, Time now, ProbeRound& round);
+
+  void keep_to_ration(std::map<Endpoint, std::vector<Endpoint>>& inquiries) const;
+  void inquire(ProbeRound& round, Time now);
+
+  void raise_alarms(const ProbeRound& round, Time now);
+  void pass_alarms_on(ProbeRound& round, Time now);
+  void drop_hearsay(Time now);
 
   Endpoint self_;
-  std::unordered_map<Endpoint, Member, uint64_t (*)(const Endpoint&)> members_{0, place_of};
+  uint64_t own_place_ = place_of(self_);
+  std::unordered_map<Endpoint, Member, QuickHash> members_;
+  std::unordered_map<uint64_t, Endpoint> by_place_;
   std::vector<Endpoint> ring_;
   std::map<Endpoint, Doubt> doubts_;
   std::map<Endpoint, Debt> debts_;
   std::map<Endpoint, Time> pauses_;
+  Alarms alarms_;
   uint64_t digest_;
   uint64_t ticks_ = 0;
-  uint64_t rotation_;  // where the next round's inquiries begin among the witnesses
+  uint64_t rotation_;      // where the next round's inquiries begin among the witnesses
+  size_t objections_ = 0;  // to alarms, since the last round
   bool has_witness_ = false;
-  bool has_new_alarm_ = false;
+  bool has_many_doubts_ = false;
   std::optional<Endpoint> last_bridge_;  // to any host
   Time first_tick_ = kForever;
   Time last_tick_ = kNever;
   Time last_heartbeat_ = kNever;
   Time hurried_ = kNever;
   Time listened_ = kNever;  // to all
-  Time probed_all_ = kNever;
-
-  Load load_ = Load::kLight;
-  bool has_many_doubts_ = false;
-  bool misses_most_ = false;  // of the fleet, which random loss does not explain
-  bool presses_few_ = false;
-  Time bridged_ = kNever;        // when one witness last heard most of many that this host misses
-  Time link_answered_ = kNever;  // by any host, in time
-  Time reprieved_ = kNever;      // when a pressed host was last heard, by anybody
-  Time healing_until_ = kNever;  // one of many has answered again, so the rest need not wait for their turns
+  Time doubted_all_ = kNever;
   Time seeking_until_ = kNever;
 };
 

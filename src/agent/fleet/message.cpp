@@ -34,6 +34,9 @@ struct FieldWriter {
   void session(uint64_t number, bool follows = false) { (*this)(number | (follows ? kFollows : 0)); }
   void age(Time span) { (*this)(span); }
   void moment(Time time) { (*this)(now - time); }
+  void recent_moment(Time time) {
+    (*this)(static_cast<uint16_t>(std::clamp<int64_t>((now - time).count(), 0, UINT16_MAX)));
+  }
   void flags(bool low, bool high) { (*this)(static_cast<uint8_t>((low ? 1 : 0) | (high ? 2 : 0))); }
 
   Time now;
@@ -59,6 +62,11 @@ struct FieldReader {
     Time span{};
     age(span);
     if (valid) time = now - span;
+  }
+  void recent_moment(Time& time) {
+    uint16_t span = 0;
+    (*this)(span);
+    time = now - Time(span);
   }
   void flags(bool& low, bool& high) {
     uint8_t byte = 0;
@@ -96,6 +104,12 @@ void report_fields(auto& stream, auto& report) {
   endpoint_fields(stream, report.host);
   stream.age(report.heard_ago);
   stream.age(report.silent_for);
+}
+
+void alarm_fields(auto& stream, auto& alarm) {
+  stream(alarm.place);
+  for (auto* time : {&alarm.since, &alarm.until, &alarm.heard, &alarm.prompt, &alarm.answered})
+    stream.recent_moment(*time);
 }
 
 void sighting_fields(auto& stream, auto& sighting) {
@@ -188,6 +202,7 @@ std::string encode(const Message& message, Time now) {
   header_fields(writer, message);
   for (const Endpoint& host : message.hosts) endpoint_fields(writer, host);
   for (const WitnessReport& report : message.reports) report_fields(writer, report);
+  for (const HostAlarm& alarm : message.alarms) alarm_fields(writer, alarm);
   for (const VmSighting& sighting : message.sightings) sighting_fields(writer, sighting);
   for (const SocketQuery& query : message.queries) query_fields(writer, query);
   for (const AddressRecord& record : message.records) record_fields(writer, record);
@@ -216,6 +231,9 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
       break;
     case kReport:
       while (more()) report_fields(reader, message.reports.emplace_back());
+      break;
+    case kAlarms:
+      while (more()) alarm_fields(reader, message.alarms.emplace_back());
       break;
     case kSightings:
     case kPlacing:

@@ -20,25 +20,27 @@ namespace nearwire::fleet {
 inline constexpr size_t kRecordsPerMessage = 12;
 inline constexpr size_t kHostsPerMessage = 56;
 inline constexpr size_t kHostsPerInquiry = 32;  // as the answer is longer
+inline constexpr size_t kAlarmsPerMessage = 60;
 inline constexpr size_t kSightingsPerMessage = 27;
 inline constexpr size_t kQueriesPerMessage = 12;
 inline constexpr size_t kLargestDatagram = 1232;
 
 enum class DatagramKind : uint16_t {
-  kAnswer = 0x0001,  // to the next three. `through` is 1 if the sender heeds pauses, which 0.4.0 does not
+  kAnswer = 0x0001,  // to the next three. `through` is 1, without which 0.5.0 counts no pause as told
   kHail = 0x0101,    // says nothing but the header
-  kSync = 0x0201,    // asks for a kRoster if the digests differ
+  kSync = 0x0201,    // asks for a kRoster if the digests differ, or for the share of one that `after` picks
   kUpdate = 0x0301,  // `records`: from the sender's outbox, between `after` and `through`
   kRoster =
       0x0401,  // `hosts` that the sender can reach, in order, with `after` more before and `through` behind
   kInquiry = 0x0602,  // about `hosts`. `after` is the sender's clock, and `through` a Concern
-  kReport = 0x0702,   // `reports` in answer, with the inquiry's `after`. `through` is a Load
+  kReport = 0x0702,   // `reports` in answer, with the inquiry's `after`
   kSightings =
       0x0a03,         // `sightings` of VMs on the hosts of an inquiry, with its `after`, or with 0 if unasked
   kQueries = 0x0b04,  // `queries` about single connections, or the replies
   kPlacing =
       0x0c04,  // `sightings` of VMs whose records the sender may have missed, with the versions that it has
   kRecords = 0x0d04,  // `records` that the addressee may lack. They cover nothing of the sender's outbox
+  kAlarms = 0x0e05,   // `alarms`. It is answered like an inquiry, but only by a host that knows better
 };
 
 enum class Concern : uint64_t {
@@ -69,6 +71,7 @@ struct Message {
   std::vector<AddressRecord> records{};
   std::vector<Endpoint> hosts{};
   std::vector<WitnessReport> reports{};
+  std::vector<HostAlarm> alarms{};
   std::vector<VmSighting> sightings{};
   std::vector<SocketQuery> queries{};
 };

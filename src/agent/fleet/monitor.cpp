@@ -243,10 +243,7 @@ void CrashMonitor::tick() {
   if (base::is_ready(own_addresses_)) node_.set_own_addresses(own_addresses_.get());
   give_up_unclaimed(steady_now());
   withdraw_doubts(steady_now());
-  const bool was_overloaded = node_.is_overloaded();
   node_.tick(steady_now());
-  if (node_.is_overloaded() && !was_overloaded) log::warning("fleet_overloaded", {});
-  if (!node_.is_overloaded() && was_overloaded) log::info("fleet_overload_ended", {});
   await_tick(node_.next_tick());
   store_.save_suspects(node_.membership().suspects());
   for (auto& [name, vm] : vms_) vm.unplugged_ticks = std::max(vm.unplugged_ticks - 1, 0);

@@ -114,6 +114,9 @@ void Node::tick(Time now) {
   for (const auto& [witness, hosts] : round.inquiries) inquire(witness, hosts, now);
   for (const Endpoint& witness : round.sampled) inquire(witness, round.tried, now, Concern::kTrial);
   for (const Endpoint& witness : round.alarmed) inquire(witness, round.accused, now, Concern::kAlarm);
+  for (auto& [host, alarms] : round.alarms)
+    send(DatagramKind::kAlarms, host, now,
+         {.after = static_cast<uint64_t>(now.count()), .alarms = std::move(alarms)});
   if (!round.alarmed.empty()) ++counters_.alarms;
   check_placings(round, now);
   if (!round.pressed.empty()) last_gap_ = now;
@@ -132,12 +135,9 @@ void Node::tick(Time now) {
   retransmit(now);
   meet(now);
   started_ = std::min(started_, now);
-  if (!is_overloaded()) {
-    if (due(next_sync_, takes_all_ && now - started_ < kJoining ? kTick : kBetweenSyncs, now) &&
-        unmet_.empty())
-      sync_with_any(now);
-    call_roll(due(next_roll_call_, kHeartbeat, now), now);
-  }
+  if (due(next_sync_, takes_all_ && now - started_ < kJoining ? kTick : kBetweenSyncs, now) && unmet_.empty())
+    sync_with_any(now);
+  call_roll(due(next_roll_call_, kHeartbeat, now), now);
   if (due(next_forgetting_, kBetweenSyncs, now)) forget_old(now);
   if (due(next_renewal_, kForgetting, now)) renew_follows(now);
   effects_.wants_census |= !takes_all_ && due(next_census_, kCensus, now);

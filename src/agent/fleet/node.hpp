@@ -139,7 +139,6 @@ class Node {
   // Those that have acknowledged the last `announce_pause`, and will heed it.
   [[nodiscard]] size_t hosts_told() const;
   [[nodiscard]] size_t reachable_hosts() const { return membership_.reachable().size(); }
-  [[nodiscard]] bool is_overloaded() const { return membership_.overload.is_on(); }
 
  private:
   static constexpr int kDirectTries = 2;    // after them, copies also go through another host
@@ -150,8 +149,7 @@ class Node {
     bool seed = false;
     bool silent = false;
     bool is_one_of_several = false;  // in its present silence
-    bool heeds_pauses = false;
-    bool is_met = false;  // one side has begun to greet the other
+    bool is_met = false;             // one side has begun to greet the other
     Homes::State as_home = Homes::State::kNone;
     uint64_t received = 0;        // of its outbox
     uint64_t acknowledged = 0;    // of ours
@@ -187,6 +185,7 @@ class Node {
     Asker asker;
     Time needed = kNever;  // last
     Endpoint source{};
+    uint64_t run = 0;       // that it had there
     Time renewed = kNever;  // there
     Time turn = kNever;     // of its first lookup, among those of its asker
     Time lookup_due = kForever;
@@ -212,7 +211,7 @@ class Node {
   [[nodiscard]] bool is_forming() const { return !takes_all_ && last_tick_ - last_growth_ < kJoining; }
   // True if it has asked for records.
   bool take_update(const Incoming& update, OtherHost& peer, Time now);
-  void answer_inquiry(const Incoming& inquiry, Time now);
+  void answer_inquiry(const Incoming& inquiry, const std::vector<Endpoint>& hosts, Time now);
   void take_answers(const Incoming& answers, Time now);
   void take_queries(const Incoming& incoming, Time now);
   bool follow_up_on_remains(SocketQuery& query, Time now);
@@ -220,7 +219,7 @@ class Node {
   void remind_of_adrift_vms(const Endpoint& host, Time now);
   void check_placings(const Membership::ProbeRound& round, Time now);
   void correct_placings(const Incoming& placing, Time now);
-  void pass_on_late_news(const Incoming& inquiry, Time now);
+  void pass_on_late_news(const std::vector<Endpoint>& hosts, const Endpoint& to, Time now);
   void send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now);
   [[nodiscard]] bool has_no_voice(const Directory::Dossier& vm) const;
   void note_overtaking(const Resident& vm, Time now);
@@ -240,7 +239,6 @@ class Node {
   void give_up_missing_vms(Time now);
   void tell_of_adrift_vms(Time now);
   void retransmit(Time now);
-  void retransmit_in_turn(Time now);
   void call_roll(bool is_due, Time now);
   [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host, Time now) const;
   void try_bridges(std::vector<Datagram> stuck);
@@ -253,7 +251,7 @@ class Node {
   [[nodiscard]] std::optional<Endpoint> other_port_of(const Endpoint& host) const;
   void inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now,
                Concern concern = Concern::kRoutine);
-  void send_roster(const Endpoint& to, Time now);
+  void send_roster(const Endpoint& to, uint64_t share, Time now);
   // Sends it directly, and also by way of `through`.
   void send(DatagramKind kind, const Endpoint& to, Time now, Message message = {},
             const std::optional<Endpoint>& through = {});
@@ -317,7 +315,8 @@ class Node {
   std::map<Endpoint, Endpoint> unmet_;  // hosts that have yet to be greeted, each with one that has named it
   std::map<Endpoint, Time> greeted_;    // those of them that have lately been hailed, and have not answered
   std::set<Address> own_addresses_;
-  Endpoint last_in_turn_ = self_.endpoint;
+  std::vector<Endpoint> roll_;  // hosts that have yet to be asked whether their agents run
+  uint64_t syncs_ = 0;
   uint32_t bridges_tried_ = 0;  // for many hosts together
   bool has_missing_vm_ = false;
   size_t small_updates_ = 0;                              // since the last tick

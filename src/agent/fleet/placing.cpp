@@ -46,15 +46,15 @@ void Node::correct_placings(const Incoming& placing, Time now) {
 
 // Datagrams are forwarded only once. A host that is further off asks its witness about their sender in each
 // round.
-void Node::pass_on_late_news(const Incoming& inquiry, Time now) {
+void Node::pass_on_late_news(const std::vector<Endpoint>& hosts, const Endpoint& to, Time now) {
   std::vector<const Directory::Dossier*> news;
   for (const auto& [learned, key] : indirect_news_) {
     const Directory::Dossier* vm = directory_.dossier(key);
-    if (vm != nullptr && std::ranges::count(inquiry.message.hosts, vm->record.host.endpoint) != 0 &&
+    if (vm != nullptr && std::ranges::count(hosts, vm->record.host.endpoint) != 0 &&
         news.size() < kRecordsPerMessage)
       news.push_back(vm);
   }
-  send_records(news, inquiry.message.from, now);
+  send_records(news, to, now);
 }
 
 void Node::send_records(const Directory::Dossiers& vms, const Endpoint& to, Time now) {

@@ -44,10 +44,12 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
 
   const Time sent = date(*message, sender, now);
   sender.spoke = sent;
+  if (!through) membership_.link.note_transit(earliest_arrival(now) - sent, now);
   for (AddressRecord& record : message->records) record.since += sent;
   // However long it was queued on its way, it shows that the network is still bringing this host's packets.
+  // But a third host's queue says nothing of the sender.
   const Time heard = std::max(sent, earliest_arrival(now));
-  if (through ? membership_.heard_of(from, heard, now) : membership_.heard(from, heard))
+  if (through ? membership_.heard_of(from, sent, now) : membership_.heard(from, heard))
     note_return(from, now);
   if (through && membership_.heard(*through, heard)) note_return(*through, now);
   // A host with a new agent may have been down.
@@ -82,8 +84,8 @@ Time Node::date(const Message& message, OtherHost& sender, Time now) {
                              message.after != 0 && message.after <= static_cast<uint64_t>(now.count());
   const Time sent = sender.link.sent_at(message, now, is_round_trip ? Time(message.after) : kNever)
                         .value_or(earliest_arrival(now));
-  if (!is_round_trip && !is_overloaded() && earliest_arrival(now) - sent > kTick &&
-      sender.link.try_to_check_clock(now))
+  if (!is_round_trip && !(membership_.link.is_slow() && peers_.size() > Membership::kObservers) &&
+      earliest_arrival(now) - sent > kTick && sender.link.try_to_check_clock(now))
     inquire(message.from, {}, now);
   return sent;
 }
@@ -106,9 +108,8 @@ void Node::begin_session(const Message& first, OtherHost& peer, Time now) {
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
-  peer.heeds_pauses = peer.link.takes_requests();
   // Its answer shows that it trusts this session too. Only a small fleet can afford to ask for that twice.
-  peer.answer_due |= takes_all_ || !peer.heeds_pauses || first.your_session != session_;
+  peer.answer_due |= takes_all_ || first.your_session != session_;
   awaited_.erase(host);
   membership_.note_session(host, now);
   first.follows ? void(takers_of_all_.erase(host)) : void(takers_of_all_.insert(host));
@@ -126,7 +127,6 @@ void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   if (peer.as_home == Homes::State::kAway && !peer.silent)
     set_home(message.from, Homes::State::kWorking, now);
   if (is_answer) peer.answer_due = false;
-  if (is_answer) peer.heeds_pauses = message.through != 0;
   if (progress) awaited_.erase(message.from);
   membership_.set_mute(message.from, false);
   // Its agent runs. If it still does not get what it lacks, the way there is at fault.
@@ -157,13 +157,16 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
       for (const AddressRecord& record : message.records) learn(record, now);
       return;
     case kInquiry:
-      pass_on_late_news(incoming, now);
-      return answer_inquiry(incoming, now);
+      return answer_inquiry(incoming, message.hosts, now);
+    case kAlarms:
+      if (const auto hosts = membership_.take_alarms(message.alarms, incoming.sent, now); !hosts.empty())
+        answer_inquiry(incoming, hosts, now);
+      return;
     case kReport:
     case kSightings:
       return take_answers(incoming, now);
     case kSync:
-      if (message.digest != membership_.digest()) send_roster(message.from, now);
+      if (message.digest != membership_.digest()) send_roster(message.from, message.after, now);
       break;
     case kUpdate:
       if (take_update(incoming, peer, now) && can_send && behind_.contains(message.from)) return;

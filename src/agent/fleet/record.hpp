@@ -1,6 +1,7 @@
 // What the fleet knows about each VM address, and what follows from that for the sockets connected to it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 
@@ -118,6 +119,21 @@ struct WitnessReport {
   Endpoint host;
   Time heard_ago = kGreatestAge;  // by the witness, or by one that it has asked
   Time silent_for{};              // 0 unless the witness's own probes are going unanswered
+};
+
+// What those who probe a host have found, if it is silent or late.
+struct HostAlarm {
+  uint64_t place = 0;  // the host's, in the ring
+  Time since{};        // probes have gone unanswered from then on,
+  Time until{};        // up to then
+  Time heard{};        // the host or its VMs, last
+  Time prompt{};       // it has answered what it was asked then,
+  Time answered{};     // and that answer came then
+
+  [[nodiscard]] Time alive() const { return std::max(since, heard); }
+  [[nodiscard]] bool is_of_silence() const { return until - alive() >= kAlarmAt - kTick / 2; }
+  [[nodiscard]] bool shows_a_queue() const { return answered - prompt >= kAlarmAt - kTick / 2; }
+  [[nodiscard]] bool is_of_lateness() const { return until - prompt >= kAlarmAt - kTick / 2; }
 };
 
 // A VM has been heard on a connection. That shows that its host lives, if this version of its record holds.

@@ -65,7 +65,9 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;
   const Time due = std::clamp(peer.learned + kRepeats, died + kAwaitingOwner, died + kAwaitingOwnerAtMost);
-  ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_.with_one});
+  // A longer patience is for failing hosts, one of which may have an unannounced next owner.
+  const Time patience = ruling.on_strangers == Presumption::kNone ? kPatience : patience_.with_one;
+  ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience});
   // What has spoken since the death is its kernel, or a next owner on any host.
   const bool is_queued =
       peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now);

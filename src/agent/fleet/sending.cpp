@@ -10,7 +10,6 @@ namespace {
 constexpr int kLazyRetryTicks = 10;       // between two tries, once the eager ones are spent
 constexpr size_t kLeastBridgesTried = 8;  // in each tick
 constexpr size_t kHostsBridged = 2;       // any more that do not answer share those tries
-constexpr size_t kTicksToTryAll = 2;      // as bridges, in a large fleet
 // Further changes wait for the next tick, so that a burst of them reaches a large fleet in full datagrams.
 constexpr size_t kSmallUpdatesATick = 2048;
 constexpr uint64_t kThinning = 8;
@@ -88,18 +87,10 @@ bool Node::has_backlog(const Endpoint& host) const {
   return outbox_.pending(as_reader(host), 2 * kRecordsPerMessage + 1).size() > 2 * kRecordsPerMessage;
 }
 
-void Node::retransmit_in_turn(Time now) {
-  for (size_t left = std::min(awaited_.size(), membership_.overload.ration()); left > 0; --left) {
-    const auto next = awaited_.upper_bound(last_in_turn_);
-    last_in_turn_ = next == awaited_.end() ? *awaited_.begin() : *next;
-    send_lacking(last_in_turn_, now);
-  }
-}
-
 void Node::retransmit(Time now) {
-  if (is_overloaded()) return retransmit_in_turn(now);
   std::vector<Endpoint> next_in_ring = membership_.observed();
   next_in_ring.resize(std::min(next_in_ring.size(), 2 * Membership::kObservers));
+  const bool is_many = peers_.size() > kFewHosts;
   std::vector<Datagram> stuck;
   for (const Endpoint& host : awaited_) {
     const int tries = ++peers_.at(host).unanswered;
@@ -108,20 +99,28 @@ void Node::retransmit(Time now) {
     const std::vector<Outbox::Item> latest = outbox_.latest(as_reader(host), kRecordsPerMessage);
     const auto is_fresh_death = [&](const Outbox::Item& item) { return now - item.died < kErrorDue; };
     const bool can_wait = is_forming() && latest.empty();
+    const bool is_slow = is_many && membership_.is_slow(host, now);
     const bool is_bulk =
-        can_wait || has_backlog(host) ||
+        can_wait || is_slow || (latest.empty() && std::ranges::count(next_in_ring, host) == 0) ||
+        has_backlog(host) ||
         (awaited_.size() > kManyAwaited && !latest.empty() && std::ranges::none_of(latest, is_fresh_death));
     const int waited = ++peers_.at(host).stuck;
-    if (is_bulk && peers_.size() > kFewHosts && tries <= kEagerRetries &&
-        (waited > kEagerRetries ? waited % kLazyRetryTicks != 0
+    // One whose kernel does not answer either is passed over as it is pressed.
+    const bool is_overdue =
+        tries >= (is_slow || (is_many && (can_wait || has_backlog(host))) ? kEagerRetries : kDirectTries);
+    if (is_overdue && (!is_many || now - peers_.at(host).echoed < kHeldUp)) membership_.set_mute(host, true);
+    // Every host may owe it a greeting.
+    const int rest =
+        latest.empty() ? std::max<int>(kLazyRetryTicks, peers_.size() / kRepeatsATick) : kLazyRetryTicks;
+    if (is_bulk && is_many && tries <= kEagerRetries &&
+        (waited > kEagerRetries ? waited % rest != 0
                                 : waited <= kDirectTries || !std::has_single_bit<unsigned>(waited)))
       continue;
-    if (tries >= kDirectTries) membership_.set_mute(host, true);
     if (tries > kEagerRetries && peers_.at(host).as_home == Homes::State::kWorking) {
       set_home(host, Homes::State::kAway, now);
       pursue_vms_of(host, now);
     }
-    if (tries > kEagerRetries && tries % kLazyRetryTicks != 0) continue;
+    if (tries > kEagerRetries && tries % rest != 0) continue;
     const OtherHost& state = peers_.at(host);
     const bool is_news = state.link.established() && !latest.empty();
     if (!is_news && awaited_.size() > kRepeatsATick && std::ranges::count(next_in_ring, host) == 0 &&
@@ -129,10 +128,10 @@ void Node::retransmit(Time now) {
       --peers_.at(host).stuck;
       continue;
     }
-    if (tries >= kDirectTries) membership_.admit(host);
+    if (tries >= kDirectTries && !is_slow) membership_.admit(host);
     send_lacking(host, now, bridge_to(host, now));
     // If its kernel answers, only its agent is at fault.
-    if (!can_wait && tries > kDirectTries && now - peers_.at(host).echoed > kHeldUp &&
+    if (!can_wait && !is_slow && tries > kDirectTries && now - peers_.at(host).echoed > kHeldUp &&
         (is_news || !membership_.has_many_doubts() || membership_.last_heard(host) > now - kHeldUp))
       stuck.push_back({host, effects_.datagrams.back().bytes});
   }
@@ -148,18 +147,21 @@ std::optional<Endpoint> Node::bridge_to(const Endpoint& host, Time now) const {
 }
 
 // Sends the datagrams through some more hosts too. An answer comes back through one that reaches both. If
-// somebody hears an addressee and it is not known who, all are tried in a few ticks.
+// somebody hears an addressee and it is not known who, more are tried.
 void Node::try_bridges(std::vector<Datagram> stuck) {
   std::vector<Endpoint> others = membership_.reachable();
-  const auto is_cut = [this](const Endpoint& host) { return membership_.is_out_of_reach(host); };
+  const auto is_cut = [this](const Endpoint& host) {
+    return membership_.is_out_of_reach(host) || membership_.is_slow(host, last_tick_);
+  };
   if (others.size() > kLeastBridgesTried) std::erase_if(others, is_cut);
-  const bool is_hidden = std::ranges::any_of(stuck, [this](const Datagram& each) {
+  const auto is_hidden = [this](const Datagram& each) {
     return peers_.at(each.to).stuck > kDirectTries + 1 &&
            membership_.last_heard(each.to) > last_tick_ - kHeldUp && !bridge_to(each.to, last_tick_);
-  });
-  const bool tries_all = is_hidden && !holds_back();
-  const size_t for_one =
-      std::min(others.size(), std::max(kLeastBridgesTried, tries_all ? others.size() / kTicksToTryAll : 0));
+  };
+  if (peers_.size() >= Membership::kTurnsARound) std::erase_if(stuck, std::not_fn(is_hidden));
+  if (stuck.empty()) return;
+  const bool tries_all = std::ranges::any_of(stuck, is_hidden) && !holds_back();
+  const size_t for_one = std::min(others.size(), tries_all ? Membership::kTurnsARound : kLeastBridgesTried);
   if (stuck.size() > kHostsBridged) std::ranges::shuffle(stuck, random_);
   const size_t tries = for_one * std::min(stuck.size(), kHostsBridged);
   for (size_t made = 0; made < tries; ++made) {
@@ -173,14 +175,23 @@ void Node::try_bridges(std::vector<Datagram> stuck) {
 }
 
 // Finds out which of the observed hosts have no agent to observe others. One is asked at each heartbeat, and
-// the rest if one fails. If as many fail as a host has observers, any host may have none, and all are asked.
+// the rest if one fails. If as many fail as a host has observers, any host may have none, and all are asked
+// in turn.
 void Node::call_roll(bool is_due, Time now) {
   std::vector<Endpoint> hosts = membership_.observed();
   const size_t mute = std::erase_if(hosts, [&](const Endpoint& host) { return membership_.is_mute(host); });
   const size_t earlier = std::exchange(mute_observed_, mute);
   if (mute >= Membership::kObservers && earlier < Membership::kObservers && !membership_.has_many_doubts() &&
       !is_forming()) {
-    hosts = membership_.reachable();
+    roll_ = membership_.reachable();
+    std::ranges::shuffle(roll_, random_);
+  }
+  if (membership_.link.is_slow() && peers_.size() > kFewHosts) return roll_.clear();
+  if (!roll_.empty()) {
+    hosts.assign(roll_.end() - static_cast<ptrdiff_t>(std::min(roll_.size(), Membership::kTurnsARound)),
+                 roll_.end());
+    roll_.resize(roll_.size() - hosts.size());
+    std::erase_if(hosts, [&](const Endpoint& host) { return !peers_.contains(host); });
     for (const Endpoint& host : hosts) membership_.admit(host);
   } else if (mute <= earlier || membership_.has_many_doubts()) {
     if (!is_due || hosts.empty()) return;
@@ -196,7 +207,9 @@ void Node::call_roll(bool is_due, Time now) {
 
 void Node::sync_with_any(Time now) {
   const std::vector<Endpoint>& hosts = membership_.reachable();
-  if (!hosts.empty()) send(DatagramKind::kSync, hosts[random_() % hosts.size()], now);
+  if (hosts.empty()) return;
+  const bool wants_all = now - last_growth_ < kJoining && !membership_.link.is_slow();
+  send(DatagramKind::kSync, hosts[random_() % hosts.size()], now, {.after = wants_all ? 0 : ++syncs_});
 }
 
 // One about nobody is a round trip, which a third host can carry.
@@ -212,12 +225,14 @@ void Node::inquire(const Endpoint& to, std::span<const Endpoint> hosts, Time now
 
 // Each part begins with the last host of the one before, so that no host falls between two. A host that finds
 // its seed slow asks again and again, which must not make it slower.
-void Node::send_roster(const Endpoint& to, Time now) {
+void Node::send_roster(const Endpoint& to, uint64_t share, Time now) {
   if (!takes_all_ && now < peers_.at(to).next_roster) return;
   std::vector<Endpoint> hosts = membership_.reachable();
   peers_.at(to).next_roster = now + kTick / 2 * (hosts.size() / kHostsPerMessage);
   std::ranges::sort(hosts);
+  const size_t shares = 1 + hosts.size() / (2 * kHostsPerMessage);
   for (size_t start = 0; start < hosts.size(); start += kHostsPerMessage - 1) {
+    if (share != 0 && (start / (kHostsPerMessage - 1) + share) % shares != 0) continue;
     const size_t end = std::min(start + kHostsPerMessage, hosts.size());
     send(
         DatagramKind::kRoster, to, now,
@@ -242,9 +257,11 @@ void Node::send(DatagramKind kind, const Endpoint& to, Time now, Message message
   ++counters_.sent;
   effects_.datagrams.push_back({to, secret_.seal(encode(message, now))});
   const bool is_probe = kind == DatagramKind::kInquiry
-                            ? !membership_.seeks_across_cut()
+                            ? !membership_.is_seeking()
                             : kind == DatagramKind::kUpdate && message.records.empty();
-  if (!through || through == to || is_overloaded() || (is_probe && holds_back())) return;
+  if (!through || through == to || (peers_.size() > kFewHosts && membership_.is_slow(to, now)) ||
+      (is_probe && holds_back()))
+    return;
   // The longer way has twice the chances of loss.
   const Datagram copy{*through, effects_.datagrams.back().bytes};
   effects_.datagrams.insert(effects_.datagrams.end(), 2, copy);

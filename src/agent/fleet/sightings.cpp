@@ -67,18 +67,19 @@ void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Tim
   }
 }
 
-void Node::answer_inquiry(const Incoming& inquiry, Time now) {
+void Node::answer_inquiry(const Incoming& inquiry, const std::vector<Endpoint>& hosts, Time now) {
   const Message& message = inquiry.message;
+  pass_on_late_news(hosts, message.from, now);
   const Concern concern{message.through};
   Message reports{.after = message.after};
   Message sightings = reports;
-  reports.through = static_cast<uint64_t>(membership_.load());
-  for (const Endpoint& host : message.hosts) {
+  for (const Endpoint& host : hosts) {
     if (host == self_.endpoint) continue;
     reports.reports.push_back(membership_.testify(host, message.from, concern == Concern::kAlarm, now));
     if (concern == Concern::kTrial) membership_.reopen(host, now);
     const Directory::Dossier* vm = last_sighted_on(host);
-    if (vm != nullptr && (!membership_.has_many_doubts() || now - vm->heard < kShortCut))
+    if (vm != nullptr && (peers_.size() <= Membership::kObservers ||
+                          vm->heard > now - std::min(kPatience, reports.reports.back().heard_ago)))
       sightings.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
     if (sightings.sightings.size() == kSightingsPerMessage)
       send(DatagramKind::kSightings, message.from, now, std::exchange(sightings, {.after = message.after}));
@@ -97,7 +98,6 @@ void Node::take_answers(const Incoming& answers, Time now) {
     membership_.link.note_round_trip(inquired, earliest_arrival(now));
     membership_.note_prompt(message.from, inquired);
   }
-  membership_.note_reports(message.reports, Load{message.through}, inquired, now);
   for (const WitnessReport& report : message.reports) {
     if (membership_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }

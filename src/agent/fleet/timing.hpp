@@ -1,7 +1,7 @@
 // All the times of crash detection. The first follow from its promise.
 //
 //   0            kAlarmAt         kPressingAt        kShortCut    kPatience     kErrorDue
-//   last heard   everybody asked  connections asked  still kept   the verdict   the last error
+//   last heard   the alarm        connections asked  still kept   the verdict   the last error
 #pragma once
 
 #include <chrono>

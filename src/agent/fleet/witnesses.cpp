@@ -2,15 +2,18 @@
 #include <set>
 
 #include "agent/fleet/membership.hpp"
+#include "agent/fleet/message.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
-// A judge makes this many inquiries in a round, and so does a spokesman at least. A small fleet repeats them
-// against loss.
-constexpr size_t kInquiriesARound = 32;
-constexpr size_t kInquiriesAboutMany = 6;  // many hosts then ask, and what one learns spreads to the rest
+// Datagrams in a round, to the witnesses that are chosen for each doubt.
+constexpr size_t kMostInquiries = 6;
+// A judge or spokesman also asks any witnesses: in a small fleet all, with repeats against loss. In a large
+// one the alarms do that, and a few are enough for the agents of 0.5.0, which take no alarms.
 constexpr size_t kMostRepeats = 4;
+constexpr size_t kSampledAmongMany = 2;
+constexpr size_t kSampledByAll = 384;  // in between, all hosts together ask so many
 
 }  // namespace
 
@@ -29,8 +32,10 @@ WitnessReport Membership::testify(const Endpoint& host, const Endpoint& inquirer
   // An answer from this very round needs no new probe.
   if (!doubts_.contains(host) && (!member->second.is_reachable || (report.heard_ago < kTick && !is_alarm)))
     return report;
-  Doubt& doubt = doubts_[host];
+  Doubt& doubt =
+      doubts_.try_emplace(host, Doubt{.cause = is_small() ? Cause::kOwn : Cause::kHearsay}).first->second;
   doubt.greeted_until = kNever;
+  doubt.inquired = now;
   // Of two spokesmen one stands down, but not for a host that does not answer it.
   if (is_alarm && (!doubt.is_accused || inquirer < self_) && doubt_of(inquirer).rounds <= kLeastRounds)
     doubt.alarmed = now;
@@ -66,16 +71,38 @@ void Membership::recommend(const Endpoint& host, const Endpoint& witness) {
   if (doubts_.contains(host)) doubts_.at(host).witness = witness;
 }
 
+// The witnesses that are asked about most hosts stay. Equals take turns, and so do the hosts of too long a
+// list.
+void Membership::keep_to_ration(std::map<Endpoint, std::vector<Endpoint>>& inquiries) const {
+  if (is_small() || (members_.size() < kTurnsARound && !link.is_slow())) return;
+  std::vector<std::tuple<size_t, uint64_t, Endpoint>> order;
+  order.reserve(inquiries.size());
+  for (const auto& [witness, hosts] : inquiries)
+    order.emplace_back(hosts.size(), members_.at(witness).place * (2 * ticks_ + 1), witness);
+  std::ranges::sort(order, std::greater());
+  size_t left = link.is_slow() ? 1 : kMostInquiries / (has_many_doubts_ ? 2 : 1);
+  for (const auto& [size, turn, witness] : order) {
+    std::vector<Endpoint>& hosts = inquiries.at(witness);
+    const size_t room = std::min(size, left * kHostsPerInquiry);
+    std::ranges::rotate(hosts, hosts.begin() + static_cast<ptrdiff_t>(ticks_ * room % size));
+    hosts.resize(room);
+    left -= (room + kHostsPerInquiry - 1) / kHostsPerInquiry;
+    if (room == 0) inquiries.erase(witness);
+  }
+}
+
 // Each host that has missed a probe is asked about in each round: of the witnesses that last knew something,
 // and of one more. That is in turn each of its observers. After an alarm it is each of this host's own, which
-// a partial cut may keep the alarm from, and after a verdict any host.
-// A new alarm goes to everybody at once, and is then repeated to each in every kLeastRounds.
+// a partial cut may keep the alarm from, and after a verdict any host. A doubt from hearsay is only passed
+// along to the witness that has answered it, and only while somebody asks.
 void Membership::inquire(ProbeRound& round, Time now) {
   // While no answers come in time, a host that misses probes is as good a witness as any.
   const bool all_are_late = link.is_unanswered(now);
   std::vector<Endpoint> witnesses;
   std::ranges::copy_if(ring_, std::back_inserter(witnesses), [&](const Endpoint& host) {
-    return all_are_late || doubt_of(host).rounds <= (has_many_doubts_ ? 1 : kLeastRounds);
+    const HostAlarm* alarm = alarm_about(host);
+    return (all_are_late || doubt_of(host).rounds <= kLeastRounds) &&
+           (alarm == nullptr || !alarm->shows_a_queue());
   });
   if (witnesses.empty()) return;
   const size_t count = witnesses.size();
@@ -88,27 +115,30 @@ void Membership::inquire(ProbeRound& round, Time now) {
         std::ranges::lower_bound(witnesses, place_of(observed), {}, place_of) - witnesses.begin();
     const size_t turn = is_silent ? place_of(self_) % count + ticks_
                                   : place + count - 1 - ticks_ % std::min(kObservers, count);
-    std::set<std::optional<Endpoint>> asked{witnesses[turn % count]};
-    if (!has_many_doubts_ || has_turn(host) ||
-        (reaches(doubt.silence, kAlarmAt) && last_alive(host, doubt) > doubt.asked))
-      asked.insert({doubt.bridge, doubt.witness});
-    if (!is_silent && (!doubt.bridge || doubt.bridge == last_bridge_)) asked.insert(last_bridge_);
+    if (!is_small() && is_slow(host, now) && !reaches(doubt.silence, kAlarmAt)) continue;
+    if (doubt.cause == Cause::kHearsay && (now - doubt.inquired > kHeartbeat || doubt.vouched == kNever))
+      continue;
+    std::set<std::optional<Endpoint>> asked{doubt.bridge, doubt.witness};
+    if (doubt.cause != Cause::kHearsay) asked.insert(witnesses[turn % count]);
+    if (!is_silent && doubt.cause != Cause::kHearsay && (!doubt.bridge || doubt.bridge == last_bridge_))
+      asked.insert(last_bridge_);
     for (const auto& witness : asked) {
       if (witness && witness != host && is_reachable(*witness)) round.inquiries[*witness].push_back(host);
     }
   }
-  const bool is_about_many = has_many_doubts_ && !presses_few_;
-  if (has_many_doubts_ && presses_few_)
-    std::erase_if(round.accused,
-                  [this](const Endpoint& host) { return !pressed(host) && !doubt_of(host).is_observed; });
-  const size_t few = std::min(is_about_many ? kInquiriesAboutMany : kInquiriesARound, count * kMostRepeats);
-  const size_t share = all_are_late                           ? 0
-                       : std::exchange(has_new_alarm_, false) ? count
-                       : is_about_many                        ? 0
-                                                              : (count + kLeastRounds - 1) / kLeastRounds;
+  keep_to_ration(round.inquiries);
+  // A review is over before an alarm could have gone round.
+  const bool is_review = std::ranges::any_of(round.tried, [this](const Endpoint& host) {
+    const auto silence = silence_of(host);
+    return silence && !silence->is_fresh;
+  });
+  size_t few = std::max(has_many_doubts_ ? 0 : kSampledAmongMany, kSampledByAll / members_.size());
+  if (members_.size() < kTurnsARound ? !has_many_doubts_ : is_review && round.tried.size() <= kObservers)
+    few = kTurnsARound;
+  few = link.is_slow() && !is_small() ? 0 : std::min({few, kTurnsARound, count * kMostRepeats});
   for (size_t made = 0; made < few && !round.tried.empty(); ++made)
     round.sampled.push_back(witnesses[(rotation_ + made) % count]);
-  for (size_t made = 0; made < std::max(few, share) && !round.accused.empty(); ++made)
+  for (size_t made = 0; made < few && !round.accused.empty(); ++made)
     round.alarmed.push_back(witnesses[(rotation_ + made) % count]);
   rotation_ += std::max(round.sampled.size(), round.alarmed.size());
 }
