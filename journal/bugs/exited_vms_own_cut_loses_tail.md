@@ -21,4 +21,6 @@ Its partners then wait until its kernel gives up, for three minutes at most. A d
 **What is left.** The bytes are still lost, with an error, if the cut has begun before the VM ends, or if the VM's programs fail or are ended by a signal.
 If a server outside Nearwire is killed with its VM just after a program under Nearwire has succeeded, and the VM is fenced later, the error is late.
 
+**A test that changed.** The last server of `exit_in_other_long_cuts_loses_tail` exited with 0 and was then cut off, and its reader had to get an error. That is this bug. It is now killed, and the limit is the same.
+
 **Test.** `tests/bugs/crashes/exited_vms_own_cut_loses_tail.py`

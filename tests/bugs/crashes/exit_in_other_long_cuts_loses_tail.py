@@ -3,8 +3,8 @@
 # Ringless: It checks what becomes of the kernel's connections when something ends, which needs no ring.
 # Needs: quiet
 """Servers exit on 2 MB just as their readers are taken off their bridges for 3 s: over IPv6, on a host with no fleet, behind
-a published port, and with only the FIN left. Each reader must get all of it and an end of file. One more server then leaves
-its own bridge, and its reader must get an error within 2 s.
+a published port, and with only the FIN left. Each reader must get all of it and an end of file. One more server is killed
+and then leaves its own bridge, and its reader must get an error within 2 s.
 
 `control`: those four servers' VMs have no --pid.
 """
@@ -44,7 +44,8 @@ def case():
         set_bridge(client, "nomaster")
         if name != "fin":
             client("background('c', lambda: read('c', 0))")
-        server.program.stdin.close(), server.program.wait()
+        server.program.kill() if name == "unplugged" else server.program.stdin.close()
+        server.program.wait()
         server.process.kill()
     time.sleep(3)
     reader, server = pairs.pop("unplugged")
