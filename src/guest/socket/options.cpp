@@ -293,9 +293,9 @@ long shut_down(Socket& socket, const Call& call) {
   const bool is_put_off = how != SHUT_WR && put_off_shutdown(socket);
   const bool has_only_fin = socket.has(Fact::kPeerHasClosed) && !socket.has(Fact::kShutForWriting);
   if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
+  if (how != SHUT_RD) expect_clean_close(static_cast<int>(call.arg[0]), false);
   expect_true_edge(socket);
   const long result = !is_put_off ? make(call) : how == SHUT_RD ? 0 : sys(SYS_shutdown, call.arg[0], SHUT_WR);
-  if (result == 0 && how != SHUT_RD) expect_clean_close(static_cast<int>(call.arg[0]));
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);
   return has_only_fin ? 0 : result;

@@ -61,13 +61,15 @@ void clear_flags(int descriptor) {
   set_option(descriptor, SOL_SOCKET, wire::kWasOpenOption, 0);
 }
 
-// A socket that was restored closed has no error, has sent no byte, and has had only CRIU's FIN and ACK.
+// A socket that was restored closed has no error, has sent no SYN and no byte, and has had only CRIU's FIN
+// and ACK.
 bool is_flag_due(int descriptor) {
   tcp_info info{};
   return get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) &&
          static_cast<TcpState>(info.tcpi_state) == TcpState::kClosed &&
          (!is_on(descriptor, wire::kWasOpenOption) ||
-          (info.tcpi_bytes_sent == 0 && info.tcpi_segs_in <= 2 && (poll_now(descriptor, 0) & POLLERR) == 0));
+          (info.tcpi_bytes_sent == 0 && info.tcpi_bytes_acked <= 1 && info.tcpi_segs_in <= 2 &&
+           (poll_now(descriptor, 0) & POLLERR) == 0));
 }
 
 }  // namespace
@@ -88,8 +90,10 @@ void flag_unread_reset(int descriptor) {
   set_option(descriptor, SOL_SOCKET, wire::kUnreadResetOption, 1);
 }
 
-void expect_clean_close(int descriptor) {
-  if (is_flagged(descriptor) && is_on(descriptor, wire::kWasOpenOption)) clear_flags(descriptor);
+void expect_clean_close(int descriptor, bool has_told_program) {
+  if (is_flagged(descriptor) && is_on(descriptor, wire::kWasOpenOption) &&
+      (has_told_program || tcp_state(descriptor) != TcpState::kClosed))
+    clear_flags(descriptor);
 }
 
 bool uses_error_queue(int descriptor) {

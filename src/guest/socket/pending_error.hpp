@@ -12,8 +12,8 @@ bool has_unread_reset(int descriptor);
 // Returns -ECONNRESET once for it, and otherwise 0.
 long take_unread_reset(int descriptor);
 void flag_unread_reset(int descriptor);
-// After a shutdown for writing, or an EPIPE. A closed socket is then no sign of such a reset.
-void expect_clean_close(int descriptor);
+// Before a shutdown for writing, or after an EPIPE. A closed socket is then no sign of such a reset.
+void expect_clean_close(int descriptor, bool has_told_program);
 
 // Its messages give POLLERR too, which then proves no error.
 bool uses_error_queue(int descriptor);

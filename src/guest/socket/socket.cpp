@@ -77,7 +77,7 @@ long as_reported(Socket& socket, long result) {
   const bool has_failed = result == -ECONNABORTED || result == -ECONNRESET || result == -ETIMEDOUT;
   if (has_failed || result == -ECONNREFUSED || result == -EHOSTUNREACH || result == -ENETUNREACH)
     take_unread_reset(socket.descriptor);
-  if (result == -EPIPE) expect_clean_close(socket.descriptor);
+  if (result == -EPIPE) expect_clean_close(socket.descriptor, true);
   if (!has_failed) return result;
   socket.note(Fact::kHasFailed);
   socket.forget(Fact::kPeerHasClosed);
