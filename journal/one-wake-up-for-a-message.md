@@ -72,6 +72,8 @@ Each p99 is from 4 s or less, so those are noisy.
 ## What it costs
 
 - Fewer bytes are on rings: 87 to 99% in the single chains, against nearly all, and 81% in the whole shop, against 94%.
+- A socket that moves more often than every 16 reads never claims in its new lane. A tester's server that moves its sockets all the time got 40 to 50% of its requests by TCP, against 1% before.
+  Of the stock servers in the benchmarks, we saw only HAProxy move sockets between sets.
 - A socket that stays in two sets, or whose lane gets no desk, claims once in vain. It then wakes several threads, as it did before.
 - Sets that have the same lane, as they do beyond 15, still wake each other.
 
