@@ -10,13 +10,25 @@
 #include <array>
 #include <cerrno>
 
+#include "base/error.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
 namespace {
 
+// Each call walks all the machine's subscribers, so one `bind` joins all the groups that its mask has room
+// for.
 void subscribe(const Netlink& netlink, std::initializer_list<int> groups) {
-  for (const int group : groups) set_option(netlink.descriptor(), SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, group);
+  constexpr int kInMask = 32;
+  sockaddr_nl own{};
+  socklen_t size = sizeof own;
+  auto* const address = reinterpret_cast<sockaddr*>(&own);
+  base::check(getsockname(netlink.descriptor(), address, &size), "cannot name a netlink socket");
+  for (const int group : groups) own.nl_groups |= group <= kInMask ? 1U << (group - 1) : 0;
+  base::check(bind(netlink.descriptor(), address, sizeof own), "cannot hear of changes in a network");
+  for (const int group : groups) {
+    if (group > kInMask) set_option(netlink.descriptor(), SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, group);
+  }
 }
 
 // nftables has an event for each rule, and then one for the whole commit. conntrack has one for each

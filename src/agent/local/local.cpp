@@ -21,7 +21,6 @@ void Local::hear(to_local::Message message) {
 void Local::act(to_local::AddVm& message) {
   const VmId vm = message.vm;
   sites_[vm] = std::make_unique<Site>(rota_, std::move(message));
-  networks_.add(*sites_[vm]);
 }
 
 void Local::act(to_local::DropVm& message) {

@@ -99,9 +99,10 @@ void NetworkWatch::follow(const Site& site) try {
   log::debug("network_not_watched", {{"vm", site.name}, {"error", error.what()}});
 }
 
-// Nobody has watched it so far.
+// For each new session. A VM is watched from its first on, since a thousand idle ones would slow a reload.
 void NetworkWatch::add(const Site& site) {
   hear_events();
+  if (vms_events_.contains(site.id)) return;
   follow(site);
   changes_[site.netns->cookie] = Clock::now();
 }

@@ -67,7 +67,7 @@ bool Local::has_room_for_session(const Site& site) {
 }
 
 Session& Local::begin_session(Site& site, Session::Greeting greeting) {
-  networks_.hear_events();  // or those of its VM's arrival could count against its new rings
+  networks_.add(site);  // which hears earlier events first, so that they do not count against its new rings
   Session::Handler& handler = *this;
   const bool may_have_channels = !greeting.socket || greeting.keeps_channels;
   const auto session =

@@ -28,7 +28,10 @@ std::vector<SocketQuery> latest_of(std::vector<SocketQuery> queries) {
   std::ranges::sort(queries, [&](const SocketQuery& one, const SocketQuery& other) {
     return name(one) != name(other) ? name(one) < name(other) : one.asked > other.asked;
   });
-  queries.erase(std::ranges::unique(queries, {}, name).begin(), queries.end());
+  const auto is_repeat = [&](const SocketQuery& one, const SocketQuery& other) {
+    return name(one) == name(other);
+  };
+  queries.erase(std::unique(queries.begin(), queries.end(), is_repeat), queries.end());
   return queries;
 }
 
