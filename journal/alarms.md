@@ -54,6 +54,13 @@ Each row is one run, with a tenth of the hosts on links of 500 kbit/s. `FLEET_HO
 |---|---|---|---|
 | 1,000 simulated | Two hosts crash in turn | 226 | All in 2 s |
 | | 31 hosts crash | 1,069, and 141 after 6 s | **One came after 2 s,** which was not traced |
+| 300 real, on 12 busy cores | Three hosts crash in turn | 280 on average, both ways | All 48 by 1.57 s, with no false verdict |
+| The same, with the cores 96% full | Nine hosts crash | 309 | **24 of 135 were late,** the last at 2.23 s |
+| | A cut of 0.6 s | 843, then 319 | No reset, and one false verdict |
+| | All agents restart | 952, then 327 | **One living connection was reset.** 92 agents did not reach all in 25 s |
+| | A host crashes, and the halves are cut apart at once | 401 | **All 15 were late,** by up to 10 s |
+
+The reset came from a new agent, which had never heard a slow host whose link the greetings had filled. A new agent of a large fleet now waits 10 s for such a host, unless a witness knows of a whole silence.
 
 Of 150 random schedules of 24 hosts with `--lives`, none broke a promise, against one before. Nor did any of 60 with 64 hosts. Those too ran before the last rules.
 
@@ -61,10 +68,11 @@ Of 150 random schedules of 24 hosts with `--lives`, none broke a promise, agains
 
 - **Some traffic still follows the fleet's size.** Each agent greets every other when it starts, and departures go to every host. A host that alone joins two sides is asked by all.
   In a fleet that takes all records, a dead host's observers send them to everybody.
-- A restart of all agents, or the end of a long cut, fills a link of 500 kbit/s for several seconds. Its own errors are late meanwhile.
+- A restart of all agents, or the end of a long cut, fills a link of 500 kbit/s for 10 to 20 s, against a goal of 10. Its own errors are late meanwhile.
+  One simulated restart in three had a false verdict, with no reset. In another, a crash 10 s after the restart gave six late errors on fast hosts, which was not traced.
 - Among hundreds of hosts, one that alone reaches a suspect may not have its turn before the verdict. By reasoning it has at 300 hosts, and one time in three at 1,000.
 - On links that are too slow even for an idle fleet, some agents judge a living host after 10 s, as before.
-- The code grew by about 350 lines. The rules for single connections, which are most of it, are untouched.
+- The code grew by about 370 lines. The rules for single connections, which are most of it, are untouched.
 - The changes that [were made to let 1,000 agents form](keepers.md#forming) are still there. Whether they are needless was not measured.
 
 `heeds_pauses` and its script are deleted, so a host that still runs 0.4.0 counts as having confirmed a pause that it ignores.

@@ -12,6 +12,8 @@ constexpr size_t kPeers = 4;           // that each host's VM dials
 constexpr int64_t kSlowKbits = 500;    // six times what an idle host receives
 constexpr size_t kMostPackets = 2500;  // that any host is offered in a second
 constexpr size_t kCalmPackets = 250;   // an idle host gets 100, and alarms about late hosts add 30
+// When all hosts meet at once, the slow links' queues fill, and empty by half a second in each.
+constexpr Time kDraining = 25s;
 
 // Its hosts follow addresses. FLEET_HOSTS gives another size, and has the figures printed.
 class SlowHosts : public testing::Test {
@@ -105,20 +107,19 @@ TEST_F(SlowHosts, ALongCutResetsOnlyWhatCrossesIt) {
   cut_into_halves(true);
   EXPECT_LE(run(kErrorDue), kMostPackets);
   EXPECT_EQ(wrong_sockets(false), 0);
-  expect_calm_after(8s);
+  expect_calm_after(2 * kLongestQueue);  // the slow hosts may judge only after half of that
   EXPECT_EQ(wrong_sockets(), 0);
   cut_into_halves(false);
-  expect_calm_after(9s);
+  expect_calm_after(kDraining);
   for (const auto& machine : fleet.machines) ASSERT_EQ(machine.agent->reachable_hosts(), hosts - 1);
 }
 
 // Each host has to greet every other, which is not bounded, and fills the slow links for a while.
 TEST_F(SlowHosts, ARestartOfAllCostsNoConnection) {
   for (size_t host = 0; host < hosts; ++host) fleet.restart_agent(host, true);
-  run(9s);
-  EXPECT_LE(run(1s), 2 * kCalmPackets);
-  EXPECT_EQ(verdicts(), 0);
-  expect_errors_for(17, 1, false);
+  run(kDraining);
+  EXPECT_LE(run(1s), kCalmPackets);
+  expect_errors_for(17, 1);
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ void Membership::raise_alarms(const ProbeRound& round, Time now) {
   for (const auto* hosts : {&round.accused, &round.tried}) {
     for (const Endpoint& host : *hosts) {
       const Doubt& doubt = doubts_.at(host);
-      if (now - doubt.probed < kHeartbeat &&
+      if (now - doubt.probed < kHeartbeat && now >= doubt.verdict_from &&
           (doubt.is_observed ||
            (now - doubt.alarmed >= kPressingAt && doubt.judging_rounds > 0 && doubt.rounds > kLeastRounds)))
         raise(host);

@@ -19,7 +19,7 @@ uint64_t Membership::place_of(const Endpoint& host) {
 }
 
 void Membership::admit(const Endpoint& host) {
-  if (members_.try_emplace(host, place_of(host)).second) by_place_[place_of(host)] = host;
+  if (members_.try_emplace(host, Member{place_of(host)}).second) by_place_[place_of(host)] = host;
   doubts_[host].cause = Cause::kOwn;
 }
 
@@ -251,6 +251,11 @@ std::vector<Endpoint> Membership::beyond_alarms() const {
 
 // Takes the steps of the table that time brings.
 void Membership::advance(const Endpoint& host, Doubt& doubt, bool was_probed, Time now, ProbeRound& round) {
+  // The greetings of many new agents can fill a slow link. So a new one waits for a host that it has never
+  // heard, unless a witness knows of a whole silence.
+  if (doubt.began == kForever && members_.size() >= kTurnsARound && members_.at(host).heard == kNever &&
+      !doubt.was_silent)
+    doubt.verdict_from = std::max(doubt.verdict_from, first_tick_ + kLongestQueue);
   doubt.began = std::min(doubt.began, now);
   doubt.since = doubt.since.value_or(now - kHeadStart);
   doubt.vouched = std::max(doubt.vouched, excused_until(host, now));

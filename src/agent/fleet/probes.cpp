@@ -42,17 +42,17 @@ bool Membership::is_eager(const Endpoint& host, const Doubt& doubt, Part part, T
 // host begins at its own place in the ring.
 void Membership::keep_to_ration(std::vector<Probe>& probes, Time now) const {
   if (is_small()) return;
-  const auto others = std::ranges::stable_partition(
-      probes, [this](const Probe& probe) { return doubt_of(probe.host).is_observed; });
+  const auto is_other = [this](const Probe& probe) { return !doubt_of(probe.host).is_observed; };
   std::multimap<std::pair<Time, uint64_t>, Probe> waiting;
-  for (const Probe& probe : others) {
+  for (const Probe& probe : probes) {
+    if (!is_other(probe)) continue;
     const Doubt& doubt = doubt_of(probe.host);
     const Time since = std::max(doubt.probed, std::min(doubt.began, now) - kTick);
     waiting.emplace(std::pair(since - (now < doubt.review_until ? kPatience : 0ms),
                               members_.at(probe.host).place - own_place_),
                     probe);
   }
-  probes.erase(others.begin(), others.end());
+  std::erase_if(probes, is_other);
   Ration left = link.is_slow() ? kBehindAQueue : link.is_unanswered(now) ? kWhileNoneAnswers : kUsual;
   for (const auto& [order, probe] : waiting) {
     const bool is_at_stake = now < doubt_of(probe.host).review_until;

@@ -47,6 +47,8 @@ WitnessReport Membership::testify(const Endpoint& host, const Endpoint& inquirer
   if (doubt.asked && doubt.unanswered >= *doubt.asked) {
     report.silent_for = std::max(
         1ms, now - std::max({*doubt.asked - kHeartbeat, last_alive(host, doubt), link.answered_since(now)}));
+    if (members_.size() >= kTurnsARound && now < doubt.verdict_from)
+      report.silent_for = std::min(report.silent_for, kShortCut);
   }
   return report;
 }
@@ -84,7 +86,7 @@ void Membership::keep_to_ration(std::map<Endpoint, std::vector<Endpoint>>& inqui
   for (const auto& [size, turn, witness] : order) {
     std::vector<Endpoint>& hosts = inquiries.at(witness);
     const size_t room = std::min(size, left * kHostsPerInquiry);
-    std::ranges::rotate(hosts, hosts.begin() + static_cast<ptrdiff_t>(ticks_ * room % size));
+    std::rotate(hosts.begin(), hosts.begin() + static_cast<ptrdiff_t>(ticks_ * room % size), hosts.end());
     hosts.resize(room);
     left -= (room + kHostsPerInquiry - 1) / kHostsPerInquiry;
     if (room == 0) inquiries.erase(witness);
