@@ -11,7 +11,7 @@ A section whose heading starts with "Reference" has the present rules for rare c
 4. [The recall](recall.md). Unread bytes belong to their writer, who sends them again over TCP.
 5. [Rings from a connection's birth](birth.md). The kernel proves a pair at its handshake, and the two ends take their rings without the agent.
 6. [One channel for the workers of two services](desks.md). A service's workers share a channel if they can read each other's memory anyway.
-7. [One rule for placement](one-rule-for-placement.md). Threads gather on as few cores as keep their mean wait under 55 µs.
+7. [One rule for placement](one-rule-for-placement.md). Threads gather on as few cores as keep their mean wait under 30 µs, and [give way within a burst](homes-that-give-way.md).
 8. [A broker and a local part](broker-and-local.md). One thread of the agent decides, and anything that may stall runs elsewhere.
 9. [Membership for 1,000 hosts](membership.md). Eight hosts watch each host, so the idle cost does not grow with the fleet.
 10. [Moving containers by CRIU](moving-by-criu.md). The container runtime announces a move, so that no extra command is needed.
@@ -131,6 +131,7 @@ programs through live migrations. Later versions are timed against it.
 - [Threads that are born at home, and what homes cannot give](threads-born-at-home.md)
 - [Trials of placement](placement-trials.md)
 - [Where the slowest requests wait](the-dense-tail.md)
+- [Homes that give way](homes-that-give-way.md)
 - [Seats: one core for two threads that take turns](seats.md)
 - [A stream's two ends on one core](streams-on-one-core.md)
 - Not in the product: [Sizing the hearth, and what made a bad round](sizing-the-hearth.md)
@@ -153,12 +154,14 @@ programs through live migrations. Later versions are timed against it.
 - [The short ring path](short-path.md)
 - [Cache misses on the small-message path](cache-misses.md)
 - [Cold turns](cold-turns.md)
+- [One wake-up for a message](one-wake-up-for-a-message.md)
 - [Cheap when cold](cheap-when-cold.md)
 - [The cost of a start, a fork and an exec](start-up-cost.md)
 - [A server that forks for each connection](forking-server.md)
 - [Counting what a fork, an exec and a short connection cost](pages-of-a-fork.md)
 - [What forks and many threads cost](costs-of-forks-and-threads.md)
 - [What short connections still cost](what-short-connections-still-cost.md)
+- [Short connections and forks, counted again](short-connections-counted-again.md)
 - [The rows that lose to TCP](rows-that-lose.md)
 - [What traffic on TCP pays, measured in turns](the-last-few-percent.md)
 - Not in the product: [What traffic on TCP pays](traffic-on-tcp.md)
@@ -188,6 +191,8 @@ programs through live migrations. Later versions are timed against it.
 - [The agent and the tail](the-agent-and-the-tail.md)
 - [The agent's share of a dense host](the-agents-share.md)
 - [A crowd of quiet workers](a-crowd-of-quiet-workers.md)
+- [Cold starts, and the tail of a deploy](cold-starts.md)
+- [Commands on a busy host](commands-on-a-busy-host.md)
 - [Claims, desks and the new placement against 0.5.0](claims-against-0.5.0.md)
 - [Suspicions about the agent that came to nothing](suspicions-about-the-agent.md)
 
@@ -209,6 +214,7 @@ programs through live migrations. Later versions are timed against it.
 - [An agent whose cost follows its own host](keepers.md)
 - [When the fleet's own traffic is the overload](overload-of-the-fleet.md)
 - [A thousand real agents](a-thousand-agents.md)
+- [Alarms that hosts pass on](alarms.md)
 - [The fleet with real agents, and across real links](the-fleet-at-scale.md)
 
 ## Migration
@@ -251,6 +257,7 @@ programs through live migrations. Later versions are timed against it.
 - [Goals and bounds](goals-and-bounds.md)
 - [Getting the lab to 2,560 VMs, and across machines](scale.md)
 - [Where the time goes on 64 machines](where-the-time-goes.md)
+- [Where a dense host's time goes](where-a-dense-hosts-time-goes.md)
 
 ## Figures, newest first
 

@@ -74,7 +74,6 @@ Bytes that are unread in a ring are now [sent again over TCP](../docs/architectu
 ### Network policy
 
 - **Rings obey the network.** A connection that a new rule, a downed link, a route or a deleted conntrack entry would stop on TCP leaves its rings within a second, with the reason `blocked`. It used to go on. [The agent's page](../docs/operations.md#firewalls) has the limits.
-- **If you limit the agent's capabilities, add `CAP_NET_BROADCAST`.** It does not start without it.
 - **Upgrade Nearwire inside VMs under QEMU too.** They use TCP until then.
 - `probe_seconds = 0` now stops only the periodic probes. The agent no longer keeps an entry of its own in conntrack's tables.
 
