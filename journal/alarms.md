@@ -62,6 +62,15 @@ Each row is one run, with a tenth of the hosts on links of 500 kbit/s. `FLEET_HO
 
 The reset came from a new agent, which had never heard a slow host whose link the greetings had filled. A new agent of a large fleet now waits 10 s for such a host, unless a witness knows of a whole silence.
 
+Two more runs followed that change, on full cores. Each had a rack's crash, a cut of 0.6 s, a restart of all, a host's crash and a long cut. Neither had a false reset.
+
+| Real agents | Outcome |
+|---|---|
+| 100 with no slow link, every second one with the earlier design | All 72 errors by 1.53 s, and no false verdict |
+| 270, a tenth of them slow | The rack's 125 errors by 1.61 s. **22 s after the restart, 88 agents did not yet reach all.** One of the next nine errors took 7.4 s. One false verdict |
+
+1,000 real agents were not tried.
+
 Of 150 random schedules of 24 hosts with `--lives`, none broke a promise, against one before. Nor did any of 60 with 64 hosts. Those too ran before the last rules.
 
 ## What is left
