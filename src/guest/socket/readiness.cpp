@@ -18,8 +18,11 @@ bool has_buffered(Socket& socket) {
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   const bool is_buffered = has_buffered(socket);
   note_any_recall(socket);
-  // A recall may have ended since the kernel was asked.
-  uint32_t events = is_being_recalled(socket) ? poll_now(socket.descriptor, wanted) : from_kernel;
+  // A recall may have ended since the kernel was asked. Its bytes wait while another call has the lock of the
+  // kernel's socket, and so does the ioctl.
+  const bool is_recalled = is_being_recalled(socket);
+  if (is_recalled && !is_buffered) queued_bytes(socket.descriptor, FIONREAD);
+  uint32_t events = is_recalled ? poll_now(socket.descriptor, wanted) : from_kernel;
   // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The
   // ioctl waits for the socket's lock.
   if ((events & POLLERR) != 0) {

@@ -59,6 +59,7 @@ struct alignas(64) EpollSet : File {
   uint16_t word_count;       // of `words`
   uint8_t most_words;        // of marks, that its sockets have reached in any channel
   uint8_t vain_wakes;        // rises with each sleep that ends for nothing, and falls with each useful one
+  uint8_t doubts;            // rises when a listed watch's bytes may have gone on to the kernel
   ScanAccount scans;
   ScannedChannel scanned[kMostScanned];
 

@@ -37,6 +37,8 @@ class Wait {
     if (received > 0) kernel_.sift(kernel_.array(), received);
     long result = 0;
     uint32_t rounds_cut_short = 0;
+    const uint8_t doubts = set_.doubts;
+    bool has_asked_again = false;
     for (Spinner spinner(&deadline_, set_.guests_watches, thread_);; received = 0) {
       if (received == 0 && (result = await_news(spinner)) < 0) break;
       const bool was_woken = std::exchange(has_slept_, false) && result > 0;
@@ -52,7 +54,10 @@ class Wait {
         handle_agent_notices();
         set_.lock.lock();
       }
-      if (deadline_.is_immediate() && !may_have_more && !has_reportable(set_)) break;
+      if (!deadline_.is_immediate() || may_have_more || has_reportable(set_)) continue;
+      // A recall may have moved bytes to the kernel after that was asked, and before their ring was looked
+      // at.
+      if (set_.doubts == doubts || std::exchange(has_asked_again, true)) break;
     }
     ++set_.batches;  // what the kernel has said need not hold for a later call
     if (set_.sleepers > 0) hand_over(set_);

@@ -143,6 +143,7 @@ void review_muting(Watch& watch, const Socket& socket) {
   if (watch.shot != Watch::Shot::kArmed) return 0;
   if (watch.target->kind == File::Kind::kEpoll) return events_of_inner_set(watch);
   auto& socket = static_cast<Socket&>(*watch.target);
+  if (!socket.is(State::kRing) || !is_running(socket.in.ring.ring())) ++watch.set->doubts;
   if (watch.is_muted) review_muting(watch, socket);
   const uint32_t wanted = watch.events & kEventBits;
   const bool is_level =

@@ -134,6 +134,7 @@ void make_guests(Watch& watch, bool is_guests) {
   add_by_data(watch);
   is_guests ? ++set.guests_watches : --set.guests_watches;
   if (is_guests) return;
+  if (watch.is_listed) ++set.doubts;
   const bool is_owed_edge = watch.has_edge;
   watch.is_muted = watch.has_edge = false;
   align_kernel(watch);
