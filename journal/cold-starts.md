@@ -5,7 +5,7 @@
 [The rule for crowds](a-crowd-of-quiet-workers.md) left three faults. A host of 110 VMs with 24 workers each still collapsed on 4 cores. Its p99 on 8 cores was 9 to 13 times TCP's.
 And a host just short of a crowd, such as 60 VMs of 16 workers, had no protection at all.
 
-All figures are from a machine whose other cores were overloaded, where the same build varies by a fifth between runs. Profiles are in busy samples, of which 1,000 are a core-second.
+Figures before [the last table](#where-it-stands) are from a machine whose other cores were overloaded, where the same build varies by a fifth between runs. Profiles are in busy samples, of which 1,000 are a core-second.
 
 ## Where the time goes
 
@@ -82,15 +82,20 @@ Sending each FIN before the exit was not built. A socket with unread bytes owes 
 
 ## Where it stands
 
-**The collapse is gone, and the goals for 24 workers are missed.** These are three rounds of `nearwire bench dense --workers 24 --connections 120000 --load 40 --tcp-peak 4000`, with the old build beside the last two.
+**The collapse is gone. The goals for 24 workers are missed, and the smaller hosts have become a little worse.**
+These are three rounds in turns of `nearwire bench dense --load 40 --warmup 9 --seconds 7`, with the three hosts side by side on 8 cores each of a quiet machine. Before is 4fb83cd9, and after is e8c3bd52.
 
-| | Before | After |
-|---|---|---|
-| Gain | 0.78, 0.79, 0.82 | 0.96, 0.80, 0.79 |
-| p99 over TCP's | 13.3, 18.3, 15.7 | 2.05, 4.8, 3.6 |
-| The agent's cores | 0.38, 0.24, 0.24 | 0.18, 0.14, 0.17 |
+| Host | Gain before | After | p99 over TCP's before | After | Percent on rings before | After |
+|---|---|---|---|---|---|---|
+| `--workers 24 --connections 120000 --tcp-peak 4000` | 0.74, 0.85, 0.93 | 0.98, 0.95, 0.77 | 17.1, 6.6, 3.5 | 1.26, 2.0, 3.4 | 0 | 0 |
+| `--workers 16 --vms 60 --connections 30000 --tcp-peak 5000` | 1.23, 1.27, 1.18 | 1.20, 1.05, 1.17 | 2.9, 1.2, 1.7 | 1.1, 3.3, 4.3 | 97 to 98 | 91 to 93 |
+| `--tcp-peak 6500`, with 4 workers | 1.22, 1.25, 1.21 | 1.17, 1.21, 1.07 | 1.2, 0.89, 2.4 | 1.7, 1.1, 1.5 | 97 | 90 to 92 |
 
-Two rounds with 4 workers were spoilt by other work on their cores, which gave TCP a p99 of up to 1 s. The new build was worse than the old in both, and had 89 and 81% on rings against 97 and 98%. A full host lets its processes in slowly.
+The third second of 24 workers gains 0.85 to 0.87. On the overloaded machine that host went from gains of 0.78, 0.79 and 0.82 to 0.96, 0.80 and 0.79, and from tails of 13 to 18 to 2.05, 4.8 and 3.6.
+Two rounds with 4 workers there were spoilt by other work on their cores, which gave TCP a p99 of up to 1 s. The new build was worse than the old in both.
+
+**Rings come later even where cores are idle.** By reading, a waiting process gives each socket 15 direct calls, which last a quiet one ten seconds, and nothing takes them back when it is let in.
+[A notice at that moment](alternatives/seek-again-when-let-in.patch) should cure it. That patch has been neither tested nor timed.
 
 ## What stands in the way
 
