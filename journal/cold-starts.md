@@ -94,8 +94,8 @@ These are three rounds in turns of `nearwire bench dense --load 40 --warmup 9 --
 The third second of 24 workers gains 0.85 to 0.87. On the overloaded machine that host went from gains of 0.78, 0.79 and 0.82 to 0.96, 0.80 and 0.79, and from tails of 13 to 18 to 2.05, 4.8 and 3.6.
 Two rounds with 4 workers there were spoilt by other work on their cores, which gave TCP a p99 of up to 1 s. The new build was worse than the old in both.
 
-**Rings come later even where cores are idle.** By reading, a waiting process gives each socket 15 direct calls, which last a quiet one ten seconds, and nothing takes them back when it is let in.
-[A notice at that moment](alternatives/seek-again-when-let-in.patch) should cure it. That patch has been neither tested nor timed.
+**Rings came later even where cores were idle.** By reading, a waiting process gives each socket 15 direct calls, which last a quiet one ten seconds, and nothing took them back when it was let in.
+It now gets a notice at that moment. **That change is later than the table, and has not been timed.**
 
 ## What stands in the way
 

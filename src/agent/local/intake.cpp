@@ -135,7 +135,10 @@ void Intake::let_in_paid() {
   for (; !turns_.empty() && allowance_ > 0; turns_.pop_front()) {
     Processes& processes = vms_.at(turns_.front());
     allowance_ -= static_cast<double>(std::min(processes.waiting.size(), kMostOfOneVm));
-    for (wire::Mailbox* mailbox : processes.waiting) mailbox->busy_from.store(0);
+    for (wire::Mailbox* mailbox : processes.waiting) {
+      mailbox->busy_from.store(0);
+      mailbox->notices.fetch_or(wire::Mailbox::kArrivals);  // so that its quiet sockets seek slots again
+    }
     processes.let_in.merge(processes.waiting);
   }
 }
