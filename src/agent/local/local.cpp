@@ -21,6 +21,9 @@ void Local::hear(to_local::Message message) {
 void Local::act(to_local::AddVm& message) {
   const VmId vm = message.vm;
   sites_[vm] = std::make_unique<Site>(rota_, std::move(message));
+  // A connection from before the watch cannot use its ticket. But a thousand idle VMs would slow a reload.
+  constexpr size_t kWatchedAtOnce = 128;
+  if (sites_.size() <= kWatchedAtOnce) networks_.add(*sites_[vm]);
 }
 
 void Local::act(to_local::DropVm& message) {

@@ -99,7 +99,7 @@ void NetworkWatch::follow(const Site& site) try {
   log::debug("network_not_watched", {{"vm", site.name}, {"error", error.what()}});
 }
 
-// For each new session. A VM is watched from its first on, since a thousand idle ones would slow a reload.
+// Also for each new session, since a VM is watched from its first on at the latest.
 void NetworkWatch::add(const Site& site) {
   hear_events();
   if (vms_events_.contains(site.id)) return;
