@@ -69,7 +69,8 @@ bool Census::is_out_of_date() {
   const int64_t opened = counts_.opened();
   counts_ = counters_.connections(&segments_);
   const Time now = steady_now();
-  is_listening_cheaper_ = now - opened_ < kLongestListening &&
+  // To stop listening costs a listing, so it begins only while connections are still being opened.
+  is_listening_cheaper_ = (handshakes_ || counts_.opened() != opened) && now - opened_ < kLongestListening &&
                           kListeningCost + (segments_ - earlier) * kSegmentCost < listing_took_;
   if (!is_listening_cheaper_) rest();
   if (probes_ && probes_->has_more()) listed_ = kNever;
