@@ -318,6 +318,7 @@ programs through live migrations. Later versions are timed against it.
 
 - [The tests that changed with the recall](recall-tests.md)
 - [The tests that changed for the claims](tests-changed-for-the-claims.md)
+- [The tests that changed with the work on limits](tests-changed-for-the-limits.md)
 - [The scripts of hand-backs, passing and sandboxes after the recall](recall-tests-of-hands.md)
 - [The scripts of forks, sockets and waits after the recall](recall-tests-of-sockets.md)
 - [The tests that changed between 0.4.0 and 0.5.0](changed-tests-0.5.0.md)
