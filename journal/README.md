@@ -261,6 +261,7 @@ programs through live migrations. Later versions are timed against it.
 
 ## Figures, newest first
 
+- [The figures after the work on limits](figures-at-the-limits.md)
 - [The figures of 0.6.0](figures-of-0.6.0.md)
 - [What the recall costs in speed](cost-of-the-recall.md)
 - [What the bug fixes of 0.5.0 cost](cost-of-the-bug-fixes.md)

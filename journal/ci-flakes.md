@@ -95,3 +95,9 @@ Five of the thirteen were faults of the product. Two cores found one that eight 
 
 Three failures of `chaos` are untraced. Under ASan it once found a channel still mapped in an idle program, and the evidence was not kept. Of 359 more runs, five at a time on 8 cores
 beside other tests, one ended with 8 descriptors too many in the agents, and in one a stream program did not start.
+
+## The refusal of 6286845a
+
+CI refused it for `differential.sequences`, and its summary did not show the sequence. A loop on overloaded cores then failed 1 run of 12 by [a FIN that showed first](bugs/forked_readers_death_shows_a_fin_first.md), and 2 of 48 by [a stale mark](bugs/heir_reads_a_reset_twice.md). Both are fixed. Six runs since then are too few to show that no third cause is left.
+
+Running fixed scripts at a load of 100 to 400 was the quickest way to find races. It showed three that whole runs had passed: [a mark that the agent removed too early](bugs/child_meets_killed_peer_as_reset.md), [a zero wait](bugs/zero_wait_beside_childs_exec_misses_byte.md) and [a third census](bugs/one_connection_brings_three_censuses.md).

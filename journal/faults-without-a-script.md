@@ -24,3 +24,15 @@
 - When a process that has forked is killed on unread ring bytes, its peer's `poll` can [show a FIN just before the reset](bugs/forked_readers_death_shows_a_fin_first.md).
 - A thread that closes a socket without removing it from its epoll set can get its event for some milliseconds more. That was seen on saturated cores, during migrations and agent kills, in a server whose threads add sockets to each other's sets.
   It did not show when each thread added its own. The likely cause is that the adding thread loses its core inside `epoll_ctl`, and the guest keeps the socket open for that call.
+
+## Seen once beside the work on limits
+
+All were on overloaded cores, and none is traced.
+
+- `chaos` had a crash's error after 3.2 s, in 1 of 12 runs, and in none of 4 on 6286845a. The dead VM's agent was killed 0.2 s after the crash, and the partner then migrated three times. One of its connections was left until the VM's next run. The dead end had unread bytes.
+- `chaos` had a Go client read 96 MB by TCP from a neighbour, with no fault to excuse 9.6 MB of it, in 1 of those 12 runs.
+- `agent_networks` got `EHOSTUNREACH` from a plain `connect`, while a swarm of 300 agents ran beside it.
+- `firewall_forgets_half_closed_stream` had six connections blocked, beside a test with 1,000 namespaces.
+- `killed_parents_grandchild_is_reset` failed 2 of 6 runs at a load of 400, on 6286845a. [A slow search](bugs/slow_search_resets_heir.md) gives the same output.
+- `placement.homes` failed once in nine runs, and its output was lost.
+- Three threaded servers stalled together for 1.16 s, under migrations and kills of the agent.

@@ -2,7 +2,7 @@
 
 It was the price of [a cure for a false end of file](taken_reset_hides_killed_writers_bytes.md), and release 0.5.0 does not have it.
 
-**Found by.** The generated sequences. The second form failed 2 of 36 runs of `differential.sequences` on busy cores.
+**Found by.** The generated sequences. The second form failed 2 of 48 runs of `differential.sequences` on busy cores.
 
 **How it showed.** A parent exits or is killed with ring bytes unread, and its child reads them once they are recalled. A reset later fails the child's write.
 
