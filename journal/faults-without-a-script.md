@@ -21,7 +21,7 @@
 - A family's pool does not grow while one of its workers is idle.
 - After the upgrade, a program of 0.5.0 with unread ring bytes can get `ENOBUFS` from `SO_RCVLOWAT` or `O_ASYNC`. A repeated `vm add` under QEMU can overwrite a newer declaration.
 - A static container that is not root's does not start if `/dev` has mode 700. Where the agent may not call `pidfd_getfd`, as under nspawn, rings are still granted.
-- When a process that has forked is killed on unread ring bytes, its peer's `poll` can [show a FIN just before the reset](bugs/forked_readers_death_shows_a_fin_first.md).
+- When a process that has forked is killed on unread ring bytes, its peer's `epoll_wait` can [show a FIN just before the reset](bugs/forked_readers_death_shows_a_fin_first.md).
 - A thread that closes a socket without removing it from its epoll set can get its event for some milliseconds more. That was seen on saturated cores, during migrations and agent kills, in a server whose threads add sockets to each other's sets.
   It did not show when each thread added its own. The likely cause is that the adding thread loses its core inside `epoll_ctl`, and the guest keeps the socket open for that call.
 
