@@ -98,6 +98,7 @@ beside other tests, one ended with 8 descriptors too many in the agents, and in 
 
 ## The refusal of 6286845a
 
-CI refused it for `differential.sequences`, and its summary did not show the sequence. A loop on overloaded cores then failed 1 run of 12 by [a FIN that showed first](bugs/forked_readers_death_shows_a_fin_first.md), and 2 of 48 by [a stale mark](bugs/heir_reads_a_reset_twice.md). Both are fixed. Six runs since then are too few to show that no third cause is left.
+CI refused it for `differential.sequences`, and its summary did not show the sequence. A loop on overloaded cores then failed 1 run of 12 by [a FIN that showed first](bugs/forked_readers_death_shows_a_fin_first.md), and 2 of 48 by [a stale mark](bugs/heir_reads_a_reset_twice.md). Both are fixed. On 9ff3fe09 it then passed 62 runs of 62, six at a time on busy cores.
+There `chaos` passed 19 of 20, seven at a time. `differential/test_cases.py` passed 6 runs, and our time limit cut two more short. A whole run passed 1,451 tests in 32 minutes.
 
 Running fixed scripts at a load of 100 to 400 was the quickest way to find races. It showed three that whole runs had passed: [a mark that the agent removed too early](bugs/child_meets_killed_peer_as_reset.md), [a zero wait](bugs/zero_wait_beside_childs_exec_misses_byte.md) and [a third census](bugs/one_connection_brings_three_censuses.md).

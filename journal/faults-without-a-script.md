@@ -30,7 +30,8 @@
 All were on overloaded cores, and none is traced.
 
 - `chaos` had a crash's error after 3.2 s, in 1 of 12 runs, and in none of 4 on 6286845a. The dead VM's agent was killed 0.2 s after the crash, and the partner then migrated three times. One of its connections was left until the VM's next run. The dead end had unread bytes.
-- `chaos` had a Go client read 96 MB by TCP from a neighbour, with no fault to excuse 9.6 MB of it, in 1 of those 12 runs.
+- `chaos` had an error after 2.007 s, in 1 of 20 later runs. The VM crashed in a migration, and its partner was paused for 0.5 s in one of its own.
+- `chaos` had a Go client read 96 MB by TCP from a neighbour, with no fault to excuse 9.6 MB of it, in 1 of the first 12 runs.
 - `agent_networks` got `EHOSTUNREACH` from a plain `connect`, while a swarm of 300 agents ran beside it.
 - `firewall_forgets_half_closed_stream` had six connections blocked, beside a test with 1,000 namespaces.
 - `killed_parents_grandchild_is_reset` failed 2 of 6 runs at a load of 400, on 6286845a. [A slow search](bugs/slow_search_resets_heir.md) gives the same output.

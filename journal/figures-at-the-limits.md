@@ -59,3 +59,8 @@ Rings carried 99% of Larkspur's bytes, 97 to 98% of the dense host's and 100% of
 - Short connections have not moved. [The counts](short-connections-counted-again.md) say why.
 
 [The dense host's table](where-a-dense-hosts-time-goes.md) shows where its time goes. What stands in the way is at the ends of [homes](homes-that-give-way.md#what-stands-in-the-way), [cold starts](cold-starts.md#what-stands-in-the-way) and [commands](commands-on-a-busy-host.md).
+
+## The testers' scripts
+
+On 9ff3fe09 and idle cores, the four scripts of a host's limits passed once each: the two bursts, the cold start and the drain. The crash of a VM with 120,000 connections passed six times in a row, and the swarm with slow hosts once.
+Four scripts of crashes still fail: the migration that is called off, the restarted server, the standby, and the dense host whose agent is killed. Those of the witness's bound socket and of the reused address passed once, though nothing was aimed at them, so we do not count them as fixed.
