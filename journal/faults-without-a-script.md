@@ -37,3 +37,12 @@ All were on overloaded cores, and none is traced.
 - `killed_parents_grandchild_is_reset` failed 2 of 6 runs at a load of 400, on 6286845a. [A slow search](bugs/slow_search_resets_heir.md) gives the same output.
 - `placement.homes` failed once in nine runs, and its output was lost.
 - Three threaded servers stalled together for 1.16 s, under migrations and kills of the agent.
+
+## Shown by testers, and not yet among the project's scripts
+
+Each still showed on 9ff3fe09. No cure has been tried.
+
+- A VM's `--pid` is restarted at once in its namespace, and the new run's first connection is reset.
+- A migration is called off, and the target's copy is killed. The original's connection is reset.
+- A standby takes a dead host's address, and talk with it hides the crash from a VM with the default tenant.
+- A dense host's errors are late after its agent is killed.
